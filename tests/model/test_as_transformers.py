@@ -119,8 +119,10 @@ def assert_same_tokens(folder, tools=None):
 @pytest.mark.parametrize("family", FAMILIES)
 @pytest.mark.parametrize("has_pieces", [False, True])
 @pytest.mark.parametrize(
-    "kind", [None, "PreTrainedTokenizerFast", "LlamaTokenizerFast", "GPT2Tokenizer", "Qwen2Tokenizer", "GemmaTokenizer"]
-)
+    "kind",
+    [None, "PreTrainedTokenizerFast", "LlamaTokenizerFast", "GPT2Tokenizer", "Qwen2Tokenizer", "Qwen3_5Tokenizer",
+     "GemmaTokenizer"],
+)  # fmt: skip
 def test_each_class_of_tokenizer_gives_its_tokens_in_each_family(tmp_path, family, has_pieces, kind):
     end = "</s>" if has_pieces else "<|endoftext|>"
     settings = dict.fromkeys(["eos_token", "unk_token", "pad_token", "mask_token"], end) | {"bos_token": None}

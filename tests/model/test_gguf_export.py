@@ -37,6 +37,7 @@ _AS_LLAMA_CPP_HAS_THEM = {
             "sliding_attention": {"rope_theta": 100.0},
         }
     },
+    "lfm2": {"head_dim": 16},
     "gemma 2": {"query_pre_attn_scalar": 32},
     "gemma 3": {"query_pre_attn_scalar": 32, "num_hidden_layers": 6, "layer_types": None},
     "gemma 3 with vision": {"query_pre_attn_scalar": 32, "num_hidden_layers": 6, "layer_types": None},
@@ -98,7 +99,7 @@ def tokenizer_of(kind: str) -> Tokenizer:
     return tokenizer
 
 
-@pytest.mark.parametrize("kind", ["PreTrained", "GPT2", "Qwen2", "Llama", "Gemma"])
+@pytest.mark.parametrize("kind", ["PreTrained", "GPT2", "Qwen2", "Qwen3_5", "Llama", "Gemma"])
 def test_llama_cpp_cuts_a_text_into_the_same_tokens(tmp_path, kind):
     base = model_with_a_tokenizer(tmp_path)
     tokenizer_of(f"{kind}Tokenizer").save(str(tmp_path / "tokenizer.json"))

@@ -26,7 +26,21 @@ def edit(folder, changes):
 
 
 LONG_ROPE = {"type": "longrope", "short_factor": [1.5] * 24, "long_factor": [9.0] * 24}
+LFM2_OWN = {"block_dim": 64, "block_norm_eps": 1e-5, "block_use_swiglu": True, "block_use_xavier_init": True,
+            "conv_dim": 64, "conv_dim_out": 64, "num_heads": 4, "use_pos_enc": True}  # fmt: skip
+QWEN_3_5_OWN = {"attn_output_gate": True, "mlp_only_layers": [], "mtp_num_hidden_layers": 1,
+                "mtp_use_dedicated_embeddings": False, "mamba_ssm_dtype": "float32"}  # fmt: skip
+THREE_AXES = {"rope_theta": 300, "partial_rotary_factor": 0.5, "mrope_interleaved": True, "mrope_section": [3, 3, 2]}
 PUBLISHED = [
+    ("lfm2", LFM2_OWN | {"layer_types": ..., "full_attn_idxs": [1], "block_ff_dim": 180, "intermediate_size": 7,
+                         "rope_parameters": ..., "rope_theta": 300, "tie_word_embeddings": ..., "norm_eps": 0.1}),
+    ("lfm2", {"block_auto_adjust_ff_dim": False, "intermediate_size": 128, "tie_embedding": True,
+              "tie_word_embeddings": False, "rope_parameters": ...}),
+    ("lfm2", {"block_ffn_dim_multiplier": 1.5, "intermediate_size": 100, "block_multiple_of": 32}),
+    ("qwen 3.5 with vision", {"text_config": QWEN_3_5_OWN | {"rope_parameters": THREE_AXES}}),
+    ("qwen 3.5 with vision", {"tie_word_embeddings": False,
+                              "text_config": {"layer_types": ..., "full_attention_interval": 3,
+                                              "rope_parameters": ..., "partial_rotary_factor": ...}}),
     ("granite 4", {"layer_types": ["attention"] * 3, "init_method": "mup", "normalization_function": "rmsnorm",
                    "rope_parameters": ..., "rope_scaling": None, "rope_theta": 300}),
     ("granite 4", {"position_embedding_type": "nope"}),
@@ -77,6 +91,15 @@ def test_ministral_3_is_kept_to_the_places_at_which_its_queries_have_not_grown(t
 
 
 REFUSED = [
+    ("lfm2", {"block_use_swiglu": False}, "block_use_swiglu"),
+    ("lfm2", {"layer_types": ["conv", "sliding_attention", "conv"]}, "sliding_attention"),
+    ("lfm2", {"layer_types": ["conv", "conv"]}, "layer_types"),
+    ("lfm2", {"conv_L_cache": 0}, "convolution"),
+    ("lfm2", {"model_type": "lfm2_moe"}, "lfm2_moe"),
+    ("qwen 3.5", {"attn_output_gate": False}, "attn_output_gate"),
+    ("qwen 3.5", {"hidden_act": "gelu_pytorch_tanh"}, "activation"),
+    ("qwen 3.5", {"linear_num_value_heads": 4}, "heads"),
+    ("qwen 3.5 with vision", {"model_type": "qwen3_5_moe"}, "qwen3_5_moe"),
     ("granite 4", {"layer_types": ["mamba", "attention", "mamba"]}, "Mamba layers"),
     ("granite 4", {"layer_types": ...}, "Mamba layers"),
     ("granite 4", {"num_local_experts": 4}, "experts"),

@@ -18,6 +18,23 @@ MINISTRAL_3 = {
     "max_position_embeddings": 2048,
     "rope_parameters": YARN | {"mscale": 1.0, "mscale_all_dim": 1.0, "llama_4_scaling_beta": 0.1},
 }
+LFM2 = {
+    "model_type": "lfm2",
+    "layer_types": ["conv", "full_attention", "conv"],
+    "intermediate_size": 180,  # of which it makes 128
+    "block_multiple_of": 64,
+}
+QWEN_3_5 = {
+    "model_type": "qwen3_5_text",
+    "layer_types": ["linear_attention", "full_attention", "linear_attention"],
+    "linear_num_key_heads": 3,
+    "linear_num_value_heads": 6,
+    "linear_key_head_dim": 32,
+    "linear_value_head_dim": 32,
+    # A random head's output is often nearly zero, and its norm then magnifies any rounding, PEFT's own in bfloat16 too
+    # (journal/mixers.md). test_mixers.py has the published epsilon, in float32.
+    "rms_norm_eps": 0.02,
+}
 FAMILIES = {
     "llama": {"attention_bias": True, "tie_word_embeddings": False},
     "mistral": {"model_type": "mistral", "sliding_window": 7},
@@ -62,6 +79,9 @@ FAMILIES = {
             "sliding_attention": {"rope_theta": 50.0},
         },
     },
+    "lfm2": LFM2,
+    "qwen 3.5": QWEN_3_5,
+    "qwen 3.5 with vision": QWEN_3_5 | {"inside": "qwen3_5", "layer_types": None, "full_attention_interval": 3},
     "gemma 2": GEMMA_2 | {"query_pre_attn_scalar": 24},
     "gemma 3": GEMMA_3,
     "gemma 3 with vision": GEMMA_3 | {"inside": "gemma3"},

@@ -74,7 +74,8 @@ def random_model(
     with torch.no_grad():
         for name, parameter in model.named_parameters():
             spread = 0.2 if parameter.ndim == 1 else parameter.shape[1] ** -0.5
-            parameter.normal_(1.0 if "norm" in name and "gemma" not in model_type else 0.0, spread)
+            has_offset = "gemma" in model_type or ("qwen3_5" in model_type and "linear_attn" not in name)
+            parameter.normal_(1.0 if "norm" in name and not has_offset else 0.0, spread)
     model.to(getattr(torch, dtype)).save_pretrained(folder, max_shard_size=shard_size)
     return folder
 

@@ -8,6 +8,7 @@ from collections.abc import Callable, Set
 from typing import Any, NamedTuple
 
 from fleettune.model.known_settings import LONG_ROPE, QUERY_GROWTH, ROPE, YARN, Unsupported, check_known
+from fleettune.model.multimodal import WRAPPERS
 from fleettune.model.rope import Llama3Scaling, Rope, YarnScaling
 
 Settings = dict[str, Any]
@@ -24,6 +25,8 @@ USUAL_SETTINGS: dict[str, Settings] = {
         "num_attention_heads": 8, "num_key_value_heads": 4, "head_dim": 256, "vocab_size": 262_208, "eos_token_id": 1,
         "max_position_embeddings": 131_072,
     },
+    "lfm2": {"num_key_value_heads": 8, "tie_word_embeddings": True, "eos_token_id": 2, "intermediate_size": 12_288},
+    "qwen3_5_text": {"num_key_value_heads": 4, "head_dim": 256, "partial_rotary_factor": 0.25},
     "ministral3": {"num_key_value_heads": 8, "head_dim": 128, "rms_norm_eps": 1e-5, "eos_token_id": 2},
     "olmo3": {"rms_norm_eps": 1e-5},
     "phi3": {"rms_norm_eps": 1e-5, "original_max_position_embeddings": 4096, "max_position_embeddings": 4096},
@@ -36,6 +39,28 @@ class Attention(NamedTuple):
 
     rope: Rope | None = Rope()
     window: int | None = None  # how many positions a query sees, its own included
+
+
+class DeltaShape(NamedTuple):
+    """The heads of a Gated DeltaNet."""
+
+    key_heads: int = 16
+    value_heads: int = 32
+    key_dim: int = 128
+    value_dim: int = 128
+
+    @property
+    def sharers(self) -> int:
+        """How many value heads read each key head."""
+        return self.value_heads // self.key_heads
+
+    @property
+    def keys(self) -> int:
+        return self.key_heads * self.key_dim
+
+    @property
+    def values(self) -> int:
+        return self.value_heads * self.value_dim
 
 
 def llama(settings: Settings) -> Settings:
@@ -155,6 +180,82 @@ def gemma3_text(settings: Settings) -> Settings:
     return _gemma(settings) | {"attention": attention, "norms": _GEMMA_NORMS | HEAD_NORMS}
 
 
+def lfm2(settings: Settings) -> Settings:
+    """Short convolutions, with attention in a few layers."""
+    layers = range(settings["num_hidden_layers"])
+    attending = layers if settings.get("full_attn_idxs") is None else settings["full_attn_idxs"]
+    kinds = settings.get("layer_types") or ["full_attention" if layer in attending else "conv" for layer in layers]
+    has_biases = settings.get("conv_bias")
+    return {
+        "mixers": _mixers(kinds, conv="convolution"),
+        "attention": (Attention(_rope(settings, 1_000_000)),),
+        "taps": int(settings.get("conv_L_cache", 3)),
+        "mlp_width": _lfm2_mlp_width(settings),
+        "matrices": {f"self_attn.{name}_proj": (name,) for name in "qkv"} | {
+            "self_attn.out_proj": ("o",), "conv.in_proj": ("conv_in",), "conv.out_proj": ("conv_out",),
+            "feed_forward.w1": ("gate",), "feed_forward.w3": ("up",), "feed_forward.w2": ("down",),
+        },
+        "norms": {
+            "attention_input": "operator_norm", "mlp_input": "ffn_norm",
+            "query": "self_attn.q_layernorm", "key": "self_attn.k_layernorm",
+        },
+        "constants": {"taps": "conv.conv.weight"} | ({"taps_bias": "conv.conv.bias"} if has_biases else {}),
+        "biased": ("conv_in", "conv_out") if has_biases else (),
+        "final_norm_name": "embedding_norm",
+        "norm_epsilon": float(settings.get("norm_eps", 1e-5)),
+        "tied_head": bool(settings.get("tie_embedding", settings["tie_word_embeddings"])),
+    }  # fmt: skip
+
+
+def _lfm2_mlp_width(settings: Settings) -> int:
+    width = int(settings.get("block_ff_dim") or settings["intermediate_size"])
+    if not settings.get("block_auto_adjust_ff_dim", True):
+        return width
+    times, multiple = settings.get("block_ffn_dim_multiplier", 1), settings.get("block_multiple_of", 256)
+    return math.ceil(int(2 * width // 3 * times) / multiple) * multiple
+
+
+def qwen3_5_text(settings: Settings) -> Settings:
+    """Gated DeltaNet, with gated attention in every few layers.
+
+    Its RoPE has an axis for each of an image's, but text has the same place on all of them.
+    """
+    layers, period = range(1, settings["num_hidden_layers"] + 1), settings.get("full_attention_interval", 4)
+    kinds = settings.get("layer_types") or ["linear_attention" if at % period else "full_attention" for at in layers]
+    sizes = "linear_num_key_heads", "linear_num_value_heads", "linear_key_head_dim", "linear_value_head_dim"
+    if settings.get("hidden_act", "silu") != "silu":
+        raise Unsupported(f"the activation {settings['hidden_act']!r} in linear attention")
+    rope = _rope(settings, also={"partial_rotary_factor", "mrope_section", "mrope_interleaved"})
+    return {
+        "mixers": _mixers(kinds, linear_attention="delta_net"),
+        "attention": (Attention(rope),),
+        "gated_attention": True,
+        "taps": int(settings.get("linear_conv_kernel_dim", 4)),
+        "delta": DeltaShape(*(int(settings.get(name, usual)) for name, usual in zip(sizes, DeltaShape(), strict=True))),
+        "matrices": ATTENTION_MATRICES | MLP_MATRICES | {
+            "linear_attn.in_proj_qkv": ("delta_qkv",), "linear_attn.in_proj_z": ("delta_gate",),
+            "linear_attn.in_proj_b": ("delta_strength",), "linear_attn.in_proj_a": ("delta_decay",),
+            "linear_attn.out_proj": ("delta_out",),
+        },
+        "norms": INPUT_NORMS | HEAD_NORMS,
+        "constants": {
+            "taps": "linear_attn.conv1d.weight", "head_gain": "linear_attn.norm.weight",
+            "log_rates": "linear_attn.A_log", "decay_bias": "linear_attn.dt_bias",
+        },
+        "biased": _attention_biases(settings),
+        "gain_offset": 1.0,
+        "wrapper": WRAPPERS["qwen3_5"],  # transformers saves the text model alone under its names in the whole
+    }  # fmt: skip
+
+
+def _mixers(layer_types: list[str], **known: str) -> tuple[str, ...]:
+    """Each layer's mixer. `known` has those besides attention, by transformers' names."""
+    known["full_attention"] = "attention"
+    if others := set(layer_types) - set(known):
+        raise Unsupported(f"layers of the type {min(others)!r}")
+    return tuple(known[each] for each in layer_types)
+
+
 def _gemma(settings: Settings) -> Settings:
     return {
         "biased": _attention_biases(settings),
@@ -254,5 +355,8 @@ def refusal(settings: Settings) -> Unsupported:
     return Unsupported(f"the architecture {family!r}")
 
 
-_FAMILIES = llama, mistral, ministral3, qwen2, qwen3, smollm3, phi3, granitemoehybrid, olmo3, gemma2, gemma3_text
+_FAMILIES = (
+    llama, mistral, ministral3, qwen2, qwen3, smollm3, phi3, granitemoehybrid, olmo3, gemma2, gemma3_text,
+    lfm2, qwen3_5_text,
+)  # fmt: skip
 ARCHITECTURES = {family.__name__: family for family in _FAMILIES}

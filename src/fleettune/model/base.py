@@ -96,7 +96,17 @@ class BaseModel:
         return {
             role: self._gain(config.in_layer(layer, f"{name}.weight"), config.norm_width(role))
             for role, name in config.norms.items()
+            if role not in ("query", "key") or config.mixer_at(layer) == "attention"
         }
+
+    def constants(self, layer: int) -> dict[str, Floats]:
+        """The other frozen tensors of the layer's mixer, by their roles. A convolution's have a row for each tap."""
+        config, constants = self.config, {}
+        for role, shape in config.constant_shapes(layer).items():
+            if role in config.constants:
+                values = self._tensor(config.in_layer(layer, config.constants[role]), *shape).values
+                constants[role] = values[:, 0].T.copy() if role == "taps" else values
+        return constants
 
     def _gain(self, name: str, width: int) -> Floats:
         return self._tensor(name, width).values + self.config.gain_offset
@@ -128,6 +138,7 @@ def check_whole(folder: Path) -> None:
     _ = base.embedding, base.head, base.final_norm
     for layer in range(base.config.layers):
         base.gains(layer)
+        base.constants(layer)
         for projection in base.config.projections(layer):
             base.matrix(layer, projection)
             base.bias(layer, projection)

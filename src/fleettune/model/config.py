@@ -10,12 +10,18 @@ from typing import Any
 
 from fleettune.errors import UserError
 from fleettune.model import architectures
-from fleettune.model.architectures import ARCHITECTURES, USUAL_SETTINGS, Attention
+from fleettune.model.architectures import ARCHITECTURES, USUAL_SETTINGS, Attention, DeltaShape
 from fleettune.model.known_settings import MODEL, OF_A_FAMILY, Unsupported, check_known
 from fleettune.model.multimodal import WRAPPERS, Wrapper, text_settings
 
-MIXER_PROJECTIONS = {"attention": ("q", "k", "v", "o")}
+MIXER_PROJECTIONS = {
+    "attention": ("q", "k", "v", "o"),
+    "convolution": ("conv_in", "conv_out"),
+    "delta_net": ("delta_qkv", "delta_gate", "delta_strength", "delta_decay", "delta_out"),
+}
 """Those of each kind of mixer. The last gives what it adds to the residual stream, and the others read its input."""
+NARROW_PROJECTIONS = ("delta_strength", "delta_decay")
+"""Those with one output for each head, which are too few for the int8 kernels. Cores compute them in float32."""
 MLP_PROJECTIONS = ("gate", "up", "down")
 PROJECTIONS = MIXER_PROJECTIONS["attention"] + MLP_PROJECTIONS
 """Those of a layer with attention."""
@@ -39,11 +45,16 @@ class ModelConfig:
     norm_epsilon: float = 1e-6
     mixers: tuple[str, ...] = ("attention",)  # keys of MIXER_PROJECTIONS, by layer, and then over again
     attention: tuple[Attention, ...] = (Attention(),)  # by layer, and then over again
+    gated_attention: bool = False  # whether "q" also gives, after each head's query, a gate for that head's output
+    taps: int = 0  # how many positions a mixer's convolution sees, its own included
+    delta: DeltaShape = field(default_factory=DeltaShape)
     activation: str = "silu"
     matrices: Mapping[str, tuple[str, ...]] = field(default_factory=LLAMA_MATRICES.copy, hash=False)
     """The stored matrices by their names in a layer, each with the projections that it holds, one below another."""
     norms: Mapping[str, str] = field(default_factory=architectures.INPUT_NORMS.copy, hash=False)
     """The names in a layer of the norms that it has, by what they norm."""
+    constants: Mapping[str, str] = field(default_factory=dict, hash=False)
+    """The names in a layer of a mixer's other frozen tensors, by their roles in `constant_shapes`."""
     norms_span_heads: bool = False  # whether those on queries and keys take all heads together, or each by itself
     final_norm_name: str = "norm"
     gain_offset: float = 0.0  # added to every norm's stored weight
@@ -91,6 +102,19 @@ class ModelConfig:
             return self.width
         return self.shape(role[0])[0] if self.norms_span_heads else self.head_dim
 
+    def constant_shapes(self, layer: int) -> dict[str, tuple[int, ...]]:
+        """The stored shapes of what the layer's mixer may have besides its projections and norms."""
+        match self.mixer_at(layer):
+            case "convolution":
+                return {"taps": (self.width, 1, self.taps), "taps_bias": (self.width,)}
+            case "delta_net":
+                by_head = dict.fromkeys(("log_rates", "decay_bias"), (self.delta.value_heads,))
+                return by_head | {
+                    "taps": (self.shape("delta_qkv")[0], 1, self.taps),
+                    "head_gain": (self.delta.value_dim,),
+                }
+        return {}
+
     def check_token_limit(self, limit: int) -> None:
         if (most := self.most_tokens) and limit > most:
             raise UserError(f"token_limit is {limit}, beyond this model's original context: make it at most {most}.")
@@ -118,7 +142,7 @@ class ModelConfig:
         """The projection's (outputs, inputs)."""
         match projection:
             case "q":
-                return self.heads * self.head_dim, self.width
+                return self.heads * self.head_dim * (2 if self.gated_attention else 1), self.width
             case "k" | "v":
                 return self.kv_heads * self.head_dim, self.width
             case "o":
@@ -127,6 +151,18 @@ class ModelConfig:
                 return self.mlp_width, self.width
             case "down":
                 return self.width, self.mlp_width
+            case "conv_in":
+                return 3 * self.width, self.width
+            case "conv_out":
+                return self.width, self.width
+            case "delta_qkv":
+                return 2 * self.delta.keys + self.delta.values, self.width
+            case "delta_gate":
+                return self.delta.values, self.width
+            case "delta_strength" | "delta_decay":
+                return self.delta.value_heads, self.width
+            case "delta_out":
+                return self.width, self.delta.values
         raise KeyError(projection)
 
     @classmethod
@@ -181,6 +217,10 @@ def _parse(stored: dict[str, Any]) -> ModelConfig:
         raise Unsupported("fewer than two layers, which cannot be split")
     if config.heads % config.kv_heads or config.head_dim % 2 or not 0 <= config.eos_id < config.vocab:
         raise ValueError("its heads or its end token do not fit its sizes")
+    if set(config.mixers) != {"attention"} and (config.taps < 1 or len(config.mixers) != config.layers):
+        raise ValueError("its layer_types or its convolution do not fit its sizes")
+    if min(config.delta) < 1 or config.delta.value_heads % config.delta.key_heads:
+        raise ValueError("its linear attention's heads do not fit together")
     for rope in {each.rope for each in config.attention if each.rope}:
         turned = rope.turned(config.head_dim)
         if turned % 2 or not 0 < turned <= config.head_dim:

@@ -12,7 +12,7 @@ import numpy as np
 from fleettune.errors import UserError
 from fleettune.model.adapter import Adapter, Factors, PackedFile, keys_of
 from fleettune.model.config import ModelConfig
-from fleettune.model.weights import header_of, read_index
+from fleettune.model.weights import Weight, header_of, read_index
 
 _PLAIN_SETTINGS = {
     "peft_type", "peft_version", "task_type", "auto_mapping", "base_model_name_or_path", "revision", "inference_mode",
@@ -94,7 +94,7 @@ def import_peft(folder: Path | str, config: ModelConfig) -> Adapter:
     if (folder / "adapter_model.bin").exists() and not (folder / "adapter_model.safetensors").exists():
         fix = "load it with PEFT, and save it as safetensors with `save_pretrained`"
         raise UserError(f"{folder} has its weights in adapter_model.bin, which is a pickle and is not read: {fix}.")
-    (scale_at, is_target), tensors = _read_settings(folder), read_index(folder / "adapter_model.safetensors")
+    (scale_at, is_target), tensors = _read_settings(folder), _read_factors(folder, config)
     unused = set(tensors)
     for layer, projection in keys_of(config, range(config.layers)):
         module, rows, height = config.place(layer, projection)
@@ -118,6 +118,13 @@ def import_peft(folder: Path | str, config: ModelConfig) -> Adapter:
     if not all(np.isfinite(factor).all() for factors in adapter.values() for factor in factors):
         raise UserError(f"{folder} has weights that are not finite: name an adapter that has not diverged.")
     return adapter
+
+
+def _read_factors(folder: Path, config: ModelConfig) -> dict[str, Weight]:
+    """PEFT's names have `language_model` in them if it adapted the text model inside its multimodal checkpoint."""
+    stored = read_index(folder / "adapter_model.safetensors")
+    inside, trunk = "base_model.model.model.language_model.", f"base_model.model.{config.trunk}."
+    return {name.replace(inside, trunk) if config.wrapper else name: weight for name, weight in stored.items()}
 
 
 def _read_settings(folder: Path) -> tuple[Callable[[str, int], float], Callable[[int, str], bool]]:

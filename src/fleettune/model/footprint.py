@@ -75,7 +75,7 @@ def device_flops(config: ModelConfig, cut: int, rank: int, skips: float = 0) -> 
 def server_flops(config: ModelConfig, cut: int, rank: int, answer_share: float) -> float:
     """The same for the server half, where the head and most of the last layer run only at the answer positions."""
     last = config.layers - 1
-    reading = [name for name in MIXER_PROJECTIONS[config.mixer_at(last)][:-1] if name != "q"]
+    reading = [name for name in MIXER_PROJECTIONS[config.mixer_at(last)][:-1] if name not in ("q", "delta_gate")]
     everywhere = _flops(config, rank, [*(name for _, name in keys_of(config, range(cut, last))), *reading])
     asking = [name for name in config.projections(last) if name not in reading]
     at_answers = _flops(config, rank, asking) + 4 * config.vocab * config.width
@@ -107,4 +107,10 @@ def _graph(config: ModelConfig, layers: range) -> int:
 
 
 def _mixer_graph(config: ModelConfig, layer: int) -> int:
-    return (2 + config.head_norms) * (config.heads + config.kv_heads) * config.head_dim
+    match config.mixer_at(layer):
+        case "convolution":
+            return 4 * config.width
+        case "delta_net":
+            return 2 * config.delta.keys + 4 * config.delta.values + 2 * config.delta.value_heads
+    gates = config.heads * config.head_dim * (1 if config.gated_attention else 0)
+    return (2 + config.head_norms) * (config.heads + config.kv_heads) * config.head_dim + gates

@@ -18,6 +18,7 @@ from fleettune.errors import UserError
 from fleettune.model.architectures import yarn_gain
 from fleettune.model.base import BaseModel
 from fleettune.model.config import LLAMA_MATRICES, ModelConfig, model_settings
+from fleettune.model.gguf_mixers import add_mixers, delta_net_values, key_heads_by_layer, known_name
 from fleettune.model.gguf_tokenizer import add_tokenizer
 from fleettune.model.rope import Llama3Scaling, Rope, YarnScaling
 from fleettune.model.weights import Weight, read_index, widen
@@ -33,6 +34,8 @@ ARCHITECTURES = {
     "qwen2": gguf.MODEL_ARCH.QWEN2,
     "qwen3": gguf.MODEL_ARCH.QWEN3,
     "olmo3": gguf.MODEL_ARCH.OLMO2,
+    "qwen3_5_text": gguf.MODEL_ARCH.QWEN35,
+    "lfm2": gguf.MODEL_ARCH.LFM2,
     "phi3": gguf.MODEL_ARCH.PHI3,
     "gemma2": gguf.MODEL_ARCH.GEMMA2,
     "gemma3_text": gguf.MODEL_ARCH.GEMMA3,
@@ -64,7 +67,7 @@ def export_base(base: BaseModel, path: Path, bare_pairs: bool = False) -> str:
     writer.add_embedding_length(config.width)
     writer.add_feed_forward_length(config.mlp_width)
     writer.add_head_count(config.heads)
-    writer.add_head_count_kv(config.kv_heads)
+    writer.add_head_count_kv(key_heads_by_layer(config))
     writer.add_key_length(config.head_dim)
     writer.add_value_length(config.head_dim)
     writer.add_layer_norm_rms_eps(config.norm_epsilon / config.stream_scale**2)
@@ -77,6 +80,7 @@ def export_base(base: BaseModel, path: Path, bare_pairs: bool = False) -> str:
         writer.add_attention_scale(config.score_scale)
         writer.add_logit_scale(1 / config.logit_scale)
         writer.add_rope_scaling_finetuned(config.attention[0].rope is not None)  # its switch for RoPE in this family
+    add_mixers(writer, config)
     made = _add_rope(writer, config, settings.get("rope_scaling") or settings.get("rope_parameters") or {})
     unused = ("inv_freq", "lm_head.weight") if config.tied_head else ("inv_freq",)
     tensors = {name: each for name, each in base.tensors.items() if not name.endswith(unused)}
@@ -147,9 +151,9 @@ def _write(
     for name, values in made.items():
         writer.add_tensor_info(name, values.shape, values.dtype, values.nbytes)
     for name, weight in stored.items():
-        dtype = np.dtype(np.float16 if len(weight.shape) > 1 else np.float32)
-        own_name = names.get_name(name, (".weight", ".bias", ".weight.lora_a", ".weight.lora_b")) or name
-        writer.add_tensor_info(own_name, weight.shape, dtype, math.prod(weight.shape) * dtype.itemsize)
+        dtype, shape = np.dtype(np.float16 if len(weight.shape) == 2 else np.float32), _shape(weight)
+        own_name = names.get_name(known_name(name), (".weight", ".bias", ".weight.lora_a", ".weight.lora_b")) or name
+        writer.add_tensor_info(own_name, shape, dtype, math.prod(shape) * dtype.itemsize)
     draft = path.with_name(f"{path.name}.unfinished")
     try:
         with closing(writer):
@@ -177,11 +181,19 @@ def _with_llamas_matrices(stored: Mapping[str, Weight], config: ModelConfig) -> 
     return {name: weight for name, weight in stored.items() if name not in gone} | moved
 
 
+def _shape(weight: Weight) -> tuple[int, ...]:
+    """A convolution's taps lose their middle axis, which has one place."""
+    return weight.shape[::2] if len(weight.shape) == 3 else weight.shape
+
+
 def _values(name: str, weight: Weight, config: ModelConfig) -> np.ndarray:
-    """Matrices in 16 bits, and vectors in 32."""
+    """Matrices in 16 bits, and vectors and taps in 32."""
     values, is_turned = weight.map(), re.search(r"[qk]_proj\.(bias|weight|weight\.lora_b)$", name)
     if is_turned and ARCHITECTURES[config.family] in _ROTATING_NEIGHBOURS:
         values = values.reshape(len(values) // config.head_dim, 2, config.head_dim // 2, -1).swapaxes(1, 2)
-    if len(weight.shape) == 1:
+    if ".linear_attn." in name:
+        values = delta_net_values(name, widen(values), config)
+        return np.ascontiguousarray(values, np.float16 if len(weight.shape) == 2 else np.float32)
+    if len(weight.shape) != 2:
         return widen(values) + np.float32(config.gain_offset * name.endswith("norm.weight"))
     return np.ascontiguousarray(values if weight.dtype == "F16" else widen(values), np.float16)

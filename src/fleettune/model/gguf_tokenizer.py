@@ -31,6 +31,7 @@ _FIRST_CUTS: dict[str, list[pre_tokenizers.PreTokenizer]] = {
     "smollm": [pre_tokenizers.Digits(individual_digits=True)],
     "llama-bpe": [pre_tokenizers.Split(words_pattern(digits="{1,3}"), "isolated")],
     "qwen2": [pre_tokenizers.Split(words_pattern(digits=""), "isolated")],
+    "qwen35": [pre_tokenizers.Split(words_pattern(digits="", with_marks=True), "isolated")],
     "gpt-4o": [_cased_words(ending="(?i:'s|'t|'re|'ve|'m|'ll|'d)?", digits="{1,3}")],
     "tekken": [_cased_words(ending="", digits="")],
 }
@@ -103,7 +104,7 @@ def add_tokenizer(writer: GGUFWriter, folder: Path, config: ModelConfig, bare_pa
 
 def _way_of_cutting(tokenizer: Tokenizer, folder: Path) -> str:
     """llama.cpp has a name for each way to cut a text into words, and the file cannot describe another."""
-    text = "It'S  12345 _a\n\n b,\t(é)'ll?\r\n中文 \n camelCase.\n/it's"
+    text = "It'S  12345 _a\n\n b,\t(é)'ll?\r\n中文 ne\u0301e \n camelCase.\n/it's"
     words = tokenizer.pre_tokenizer and tokenizer.pre_tokenizer.pre_tokenize_str(text)
     for name in _FIRST_CUTS if isinstance(tokenizer.model, models.BPE) else ():
         if _cutter(name).pre_tokenize_str(text) == words:

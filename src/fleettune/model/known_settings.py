@@ -35,6 +35,19 @@ OF_A_FAMILY = {
         "mamba_d_conv", "mamba_d_head", "mamba_d_state", "mamba_expand", "mamba_n_groups", "mamba_n_heads",
         "mamba_proj_bias", "time_step_limit", "time_step_min", "time_step_max",
     },
+    "lfm2": {
+        "norm_eps", "conv_bias", "conv_L_cache", "full_attn_idxs", "tie_embedding", "block_ff_dim", "block_multiple_of",
+        "block_auto_adjust_ff_dim", "block_ffn_dim_multiplier",
+        # Its makers' own, which transformers does not read.
+        "block_dim", "block_norm_eps", "block_mlp_init_scale", "block_out_init_scale", "block_use_xavier_init",
+        "conv_dim", "conv_dim_out", "conv_use_xavier_init", "num_heads", "theta",
+    },
+    "qwen3_5_text": {
+        "linear_conv_kernel_dim", "linear_key_head_dim", "linear_value_head_dim", "linear_num_key_heads",
+        "linear_num_value_heads", "full_attention_interval", "partial_rotary_factor",
+        # Of the layers that draft tokens, which transformers does not load, and of other engines' precision.
+        "mtp_num_hidden_layers", "mtp_use_dedicated_embeddings", "mamba_ssm_dtype",
+    },
     "gemma2": {"attn_logit_softcapping", "final_logit_softcapping", "sliding_window_size"},
 }  # fmt: skip
 LONG_ROPE = {"short_factor", "long_factor", "attention_factor"}
@@ -53,11 +66,13 @@ TOKENIZER = {
     "name_or_path", "special_tokens_map_file", "tokenizer_file", "vocab_file", "merges_file", "vocab_size",
     "is_local", "local_files_only", "from_slow", "use_fast", "fast", "trust_remote_code", "response_schema",
     "response_template", "padding", "truncation", "return_tensors", "max_seq_length", "device_map", "torch_dtype",
-    "cache_dir", "revision", "token", "model_type", "tool_parser_type",
+    "cache_dir", "revision", "token", "model_type", "tool_parser_type", "pretokenize_regex",
 }  # fmt: skip
 _USUAL_VALUES = {
     "is_causal": True, "partial_rotary_factor": 1, "use_bidirectional_attention": False, "rope_interleaved": False,
     "use_mrope": False, "is_encoder_decoder": False, "add_cross_attention": False, "pruned_heads": {}, "bias": False,
+    "block_use_swiglu": True, "use_pos_enc": True, "attn_output_gate": True, "output_gate_type": "swish",
+    "mlp_only_layers": [],
     "split_special_tokens": False, "fix_mistral_regex": False, "do_lower_case": False, "truncate": True,
     "normalization_function": "rmsnorm", "lm_head_bias": False, "full_attn_mod": 1, "interpolate_factor": 1,
 }  # fmt: skip

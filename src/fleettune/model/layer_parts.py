@@ -7,6 +7,7 @@ import numpy as np
 
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.batch import Layout
+from fleettune.model.kernels import for_projection
 from fleettune.model.kernels.portable import Kernels, Norm, Operand
 from fleettune.model.projection import Projection, Sink, Start
 
@@ -20,7 +21,8 @@ class LayerParts:
         self.base, self.index, self.run = start.base, index, run
         self.is_first, self.is_last = index == 0, index == config.layers - 1
         self.projections = {
-            name: Projection(start, (index, name), trained[index, name], run) for name in config.projections(index)
+            name: Projection(start, (index, name), trained[index, name], for_projection(run, name))
+            for name in config.projections(index)
         }
         self.norms = {role: Norm(gain, config.norm_epsilon) for role, gain in start.base.gains(index).items()}
 

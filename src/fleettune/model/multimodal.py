@@ -14,7 +14,7 @@ class Wrapper(NamedTuple):
     of_images: frozenset[str]  # its settings that only images reach
     trunk: str = "model.language_model"  # where `auto_class` puts the text model, and so how PEFT names its modules
     auto_class: str = "AutoModelForCausalLM"
-    is_tied: bool = True  # unless it says otherwise
+    is_tied: bool | None = True  # unless it says otherwise. None if transformers asks only `text_config`
 
 
 WRAPPERS = {
@@ -24,6 +24,7 @@ WRAPPERS = {
         frozenset({"multimodal_projector_bias", "projector_hidden_act", "spatial_merge_size", "vision_feature_layer"}),
         auto_class="AutoModelForImageTextToText",
     ),
+    "qwen3_5": Wrapper("qwen3_5_text", frozenset(), trunk="model", is_tied=None),
 }
 
 
@@ -33,7 +34,8 @@ def text_settings(settings: dict[str, Any]) -> dict[str, Any]:
         return settings
     check_known(settings, MODEL | wrapper.of_images | {"text_config", "vision_config", "image_token_index"})
     text = {"model_type": wrapper.text_family} | settings["text_config"]
-    text["tie_word_embeddings"] = settings.get("tie_word_embeddings", wrapper.is_tied)
+    if wrapper.is_tied is not None:
+        text["tie_word_embeddings"] = settings.get("tie_word_embeddings", wrapper.is_tied)
     if settings.get("eos_token_id") is not None:
         text["eos_token_id"] = settings["eos_token_id"]
     return text
@@ -44,6 +46,6 @@ def loaded_name(stored: str, wrapper: Wrapper) -> str | None:
     if stored in ("lm_head.weight", "language_model.lm_head.weight"):
         return "lm_head.weight"
     for trunk in (*_STORED_TRUNKS, f"{wrapper.trunk}."):
-        if stored.startswith(trunk):
+        if stored.startswith(trunk) and not stored.startswith("model.visual."):
             return f"{wrapper.trunk}.{stored.removeprefix(trunk)}"
     return None

@@ -24,6 +24,7 @@ from fleettune.model.codec import BadTensor, Codec, decode_activations, decode_f
 from fleettune.model.config import ModelConfig
 from fleettune.model.footprint import graph_bytes, server_flops
 from fleettune.model.gradient_sum import GradientSum, Place, Share, pieces
+from fleettune.model.kernels import for_projection
 from fleettune.model.kernels.portable import Norm
 from fleettune.model.layer import Graph, Layer
 from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction, prediction_form
@@ -93,23 +94,23 @@ class ServerHalf:
 
     @cached_property
     def _prepared_shapes(self) -> list[dict[str, list[tuple[int, int]]]]:
-        config = self._base.config
-        return [
-            {name: self._run.prepared_shapes(*config.shape(name), self._rank) for name in config.projections(layer)}
-            for layer in self._layers
-        ]
+        def shapes(name: str) -> list[tuple[int, int]]:
+            return for_projection(self._run, name).prepared_shapes(*self._base.config.shape(name), self._rank)
+
+        return [{name: shapes(name) for name in self._base.config.projections(layer)} for layer in self._layers]
 
     @cached_property
-    def _places(self) -> list[Place]:
-        """Of each factor in a sum."""
-        config, places = self._base.config, []
-        for row, layer in enumerate(self._layers):
-            start = row * self.layer_floats
+    def _places(self) -> list[list[Place]]:
+        """Of each layer's factors, in its row of a sum."""
+        config, layers = self._base.config, []
+        for layer in self._layers:
+            places, start = [], 0
             for name in config.projections(layer):
                 for width in config.shape(name)[::-1]:
-                    places.append(Place(start, (self._rank, width), self._run))
+                    places.append(Place(start, (self._rank, width), for_projection(self._run, name)))
                     start += self._rank * width
-        return places
+            layers.append(places)
+        return layers
 
     @cached_property
     def prepared_floats(self) -> int:
@@ -126,7 +127,7 @@ class ServerHalf:
         factors = pieces(parameters_N, [(self._rank, width) for width in widths])
         for name, parts in self._parts(layer, prepared_P).items():
             weight = self._base.matrix(self._layers[layer], name)
-            self._run.prepare(weight, Factors(next(factors), next(factors)), parts)
+            for_projection(self._run, name).prepare(weight, Factors(next(factors), next(factors)), parts)
 
     def at(self, prepared_LP: Floats) -> Self:
         """A half like this one, whose weights are the prepared layers in that memory. `refresh` it before use."""
@@ -157,7 +158,9 @@ class ServerHalf:
 
     def plain(self, layer: int, total_N: Floats) -> Floats:
         """Turns a layer's row of a sum, or of several added up, into the weights' own layout. It may work in place."""
-        return self._run.rotate_back(total_N[: self._floats[layer]])
+        for place in self._places[layer]:
+            place.run.rotate_back(place.of(total_N))
+        return total_N[: self._floats[layer]]
 
     def take_sum(self) -> Floats | None:
         """The gradients added since this was last called, laid out as the weights are."""
@@ -237,7 +240,12 @@ class ServerHalf:
         if self._sum is None:
             self._sum = self._run.empty(len(self._layers), self.layer_floats).ravel()
         if not self._adding:
-            self._adding = GradientSum(self._run, self._places, self._sum, fits_cache=self._base.config.is_small)
+            places = [
+                place._replace(start=row * self.layer_floats + place.start)
+                for row, own in enumerate(self._places)
+                for place in own
+            ]
+            self._adding = GradientSum(self._run, places, self._sum, fits_cache=self._base.config.is_small)
         return self._adding
 
     def _head(self, output_AD: Floats) -> Prediction:

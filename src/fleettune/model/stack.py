@@ -5,6 +5,7 @@ import numpy as np
 from fleettune.model.adapter import Adapter, Factors, keys_of, place_of
 from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
+from fleettune.model.kernels import for_projection
 from fleettune.model.kernels.portable import Kernels, Outer
 from fleettune.model.layer import Graph, Layer
 from fleettune.model.projection import Sink, Start
@@ -54,10 +55,12 @@ class Stack(Layers):
         gradients = self.as_factors(gradient := np.empty_like(self.parameters))
 
         def write(key: tuple[int, str], *outers: Outer) -> None:
+            run = for_projection(self._run, key[1])
             for outer, out in zip(outers, gradients[key], strict=True):
-                self._run.sum_outer(*outer, out)
+                run.sum_outer(*outer, out)
+                run.rotate_back(out)
 
-        return self._backward(graphs, gradient_TD, write), self._run.rotate_back(gradient)
+        return self._backward(graphs, gradient_TD, write), gradient
 
     def write(self, parameters: Floats) -> None:
         self.parameters[:] = parameters

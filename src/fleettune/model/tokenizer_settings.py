@@ -34,11 +34,12 @@ _USUAL_TOKENS: dict[str, dict[str, str]] = {
     "GemmaTokenizer": {f"{name}_token": f"<{name}>" for name in ("bos", "eos", "unk", "pad", "mask")},
     "GPT2Tokenizer": dict.fromkeys(("bos_token", "eos_token", "unk_token"), "<|endoftext|>"),
     "Qwen2Tokenizer": dict.fromkeys(("eos_token", "unk_token", "pad_token"), "<|endoftext|>"),
+    "Qwen3_5Tokenizer": dict.fromkeys(("eos_token", "unk_token", "pad_token"), "<|endoftext|>"),
 }
 """The classes that are known, each with the special tokens that it assumes."""
-_FAMILY_CLASS = {"qwen2": "Qwen2Tokenizer", "qwen3": "Qwen2Tokenizer"}
+_FAMILY_CLASS = {"qwen2": "Qwen2Tokenizer", "qwen3": "Qwen2Tokenizer", "qwen3_5_text": "Qwen3_5Tokenizer"}
 _FAMILY_CLASS |= dict.fromkeys(("gemma2", "gemma3", "gemma3_text"), "GemmaTokenizer")
-_FORCED_CLASS = {"qwen2": "Qwen2Tokenizer"}
+_FORCED_CLASS = {"qwen2": "Qwen2Tokenizer", "qwen3_5": "Qwen3_5Tokenizer"}
 _FORCED_CLASS |= dict.fromkeys(("mistral", "mistral3", "ministral3", "phi3", "granitemoehybrid", "olmo3"), _AS_STORED)
 _FLAGS = ("content", "single_word", "lstrip", "rstrip", "normalized", "special")
 
@@ -51,10 +52,14 @@ class _Changes(NamedTuple):
     """Added tokens that the file lacks, or has with other flags."""
 
 
-def words_pattern(digits: str) -> Regex:
-    """How Qwen and Llama 3 cut a text into words. They differ in how many digits make one."""
-    words = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+"
-    return Regex(words + rf"|\p{{N}}{digits}| ?[^\s\p{{L}}\p{{N}}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+")
+def words_pattern(digits: str, with_marks: bool = False) -> Regex:
+    """How Qwen and Llama 3 cut a text into words.
+
+    They differ in how many digits make one, and in Qwen 3.5 a combining mark stays with its letters.
+    """
+    letters = r"\p{L}\p{M}" if with_marks else r"\p{L}"
+    words = rf"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{{L}}\p{{N}}]?[{letters}]+"
+    return Regex(words + rf"|\p{{N}}{digits}| ?[^\s{letters}\p{{N}}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+")
 
 
 def open_tokenizer(folder: Path) -> tuple[Tokenizer, dict[str, str]]:
@@ -170,8 +175,9 @@ def _rebuilt(stored: Tokenizer, changes: _Changes, unknown: str | None) -> Token
             tokenizer.normalizer = normalizers.Replace(" ", SPACE)
         case "GPT2Tokenizer":
             tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(changes.adds_space)
-        case "Qwen2Tokenizer":
-            words = pre_tokenizers.Split(words_pattern(digits=""), "isolated")
+        case "Qwen2Tokenizer" | "Qwen3_5Tokenizer":
+            pattern = words_pattern(digits="", with_marks=changes.kind == "Qwen3_5Tokenizer")
+            words = pre_tokenizers.Split(pattern, "isolated")
             as_bytes = pre_tokenizers.ByteLevel(changes.adds_space, use_regex=False)
             tokenizer.normalizer = normalizers.NFC()
             tokenizer.pre_tokenizer = pre_tokenizers.Sequence([words, as_bytes])

@@ -11,10 +11,11 @@ from fleettune.model.adapter import factor_widths
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.gpu.attention import Examples
-from fleettune.model.gpu.layer import Attend, Block, Chain, Gate, Mix, Positions
+from fleettune.model.gpu.layer import Attend, Block, Chain, Gate, GatedAttend, Mix, Positions, Recur
 from fleettune.model.gpu.packing import Packing, bounds
 from fleettune.model.gpu.pointwise import SOFTMAX_TIMES, softmax_of_the_rest
 from fleettune.model.gpu.projection import Matrix, Projection, fused
+from fleettune.model.gpu.recurrent import ARITHMETIC, Order
 from fleettune.model.gpu.transfers import upload
 from fleettune.model.rope import rope_angles
 from fleettune.model.weights import Weight
@@ -46,6 +47,9 @@ class Gpu:
             for names in fused(base.config.projections(layer))
         }
         self._gains = {layer: {role: self.tensor(x) for role, x in base.gains(layer).items()} for layer in layers}
+        self._constants = {
+            layer: {role: self.tensor(x.copy()) for role, x in base.constants(layer).items()} for layer in layers
+        }
         self._head_VD = self._stacked([base.head], torch.float16 if dtype == torch.bfloat16 else dtype)
         self.free_bytes = torch.cuda.mem_get_info(self.device)[0] if self.device.type == "cuda" else 1 << 32
         """What the model has left of its memory."""
@@ -96,7 +100,10 @@ class Gpu:
 
     def _mixer(self, layer: int) -> Mix:
         config, gain, is_last = self.config, self._gains[layer].get, layer == self.config.layers - 1
-        return Attend(config, config.attention_at(layer), (gain("query"), gain("key")), is_last)
+        if config.mixer_at(layer) != "attention":
+            return Recur(config, ARITHMETIC[config.mixer_at(layer)], self._constants[layer], is_last)
+        attend = Attend(config, config.attention_at(layer), (gain("query"), gain("key")), is_last)
+        return GatedAttend(attend) if config.gated_attention else attend
 
     def positions(self, layouts: Sequence[Layout]) -> Positions:
         config, whole = self.config, Layout.joined(layouts)
@@ -118,6 +125,7 @@ class Gpu:
                 kind: self.tensor(np.stack(rope_angles(kind.rope, config.head_dim, longest), 1))[places_T]
                 for kind in set(config.attention)
             },
+            order=Order.of(whole, config.taps, self.tensor) if config.taps else None,
         )
 
     def predict(self, hidden_AD: Tensor) -> tuple[Tensor, Tensor]:

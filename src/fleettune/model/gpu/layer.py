@@ -9,6 +9,7 @@ from typing import NamedTuple, Protocol
 
 import torch
 from torch import Tensor
+from torch.func import vjp
 
 from fleettune.model.architectures import Attention
 from fleettune.model.config import ModelConfig
@@ -16,6 +17,7 @@ from fleettune.model.gpu import pointwise
 from fleettune.model.gpu.attention import Examples, attend, attend_gradient
 from fleettune.model.gpu.pointwise import Gains
 from fleettune.model.gpu.projection import Projection, Sink
+from fleettune.model.gpu.recurrent import Arithmetic, Order
 
 
 class Positions(NamedTuple):
@@ -26,6 +28,7 @@ class Positions(NamedTuple):
     answer_rows_A: Tensor
     paths_K: Tensor | None  # only if some text is shared
     angles_T2H: Mapping[Attention, Tensor]
+    order: Order | None  # only if some mixer is not attention
 
 
 class Mix(Protocol):
@@ -67,6 +70,50 @@ class Attend(NamedTuple):
         q = q.index_select(0, at.answer_rows_A) if self.only_answers else q
         kv = kv if at.paths_K is None else [x.index_select(0, at.paths_K) for x in kv]
         return (q, *kv), at.examples[self.only_answers]._replace(window=self.kind.window)
+
+
+class GatedAttend(NamedTuple):
+    """Attention whose first projection also gives, after each head's query, a gate for that head's output."""
+
+    plain: Attend
+
+    def forward(self, wide_TO: Tensor, at: Positions) -> tuple[Tensor, tuple[Tensor, ...]]:
+        qkv_TO, gates = self._apart(wide_TO, at)
+        attended, kept = self.plain.forward(qkv_TO, at)
+        return attended * gates.sigmoid(), kept
+
+    def backward(
+        self, wide_TO: Tensor, at: Positions, kept: tuple[Tensor, ...], gradient: Tensor
+    ) -> tuple[Tensor, Tensor]:
+        (qkv_TO, gates), pull = vjp(lambda x: self._apart(x, at), wide_TO)
+        shares = gates.float().sigmoid()
+        of_qkv_TO, attended = self.plain.backward(qkv_TO, at, kept, (gradient * shares).to(gradient.dtype))
+        gated = attended * shares
+        return pull((of_qkv_TO, (gradient * gated * (1 - shares)).to(gates.dtype)))[0], gated.to(gates.dtype)
+
+    def _apart(self, wide_TO: Tensor, at: Positions) -> tuple[Tensor, Tensor]:
+        config = self.plain.config
+        both, kv = wide_TO.tensor_split([config.shape("q")[0]], 1)
+        q, gates = (x.flatten(1) for x in both.unflatten(1, (config.heads, 2, -1)).unbind(2))
+        return torch.cat([q, kv], 1), gates.index_select(0, at.answer_rows_A) if self.plain.only_answers else gates
+
+
+class Recur(NamedTuple):
+    """A mixer that carries a state from each position to the next."""
+
+    config: ModelConfig
+    arithmetic: Arithmetic
+    constants: Mapping[str, Tensor]
+    only_answers: bool
+
+    def forward(self, wide_TO: Tensor, at: Positions) -> tuple[Tensor, tuple[Tensor, ...]]:
+        assert at.order
+        mixed = self.arithmetic(wide_TO.float(), at.order, self.constants, self.config).to(wide_TO.dtype)
+        return mixed.index_select(0, at.answer_rows_A) if self.only_answers else mixed, ()
+
+    def backward(self, wide_TO: Tensor, at: Positions, _: object, gradient: Tensor) -> tuple[Tensor, Tensor]:
+        mixed, pull = vjp(lambda x: self.forward(x, at)[0], wide_TO)
+        return pull(gradient)[0], mixed
 
 
 class Gate(NamedTuple):

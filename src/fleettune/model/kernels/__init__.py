@@ -7,7 +7,7 @@ anyway, unless FLEETTUNE_FLOAT32 is set.
 
 import os
 
-from fleettune.model.config import ModelConfig
+from fleettune.model.config import NARROW_PROJECTIONS, ModelConfig
 from fleettune.model.kernels import compiled
 from fleettune.model.kernels.int8 import Int8
 from fleettune.model.kernels.portable import Kernels
@@ -29,3 +29,8 @@ def for_model(config: ModelConfig, exact: bool = True, sparing: bool = False) ->
     if not compiled.suits(config):
         return PORTABLE
     return fastest if exact or int8_build is None else Int8(int8_build, shared=not config.is_small, sparing=sparing)
+
+
+def for_projection(run: Kernels, name: str) -> Kernels:
+    """The kernels of one projection, in a model that has those. Its input and its gradient are their operands."""
+    return PORTABLE if name in NARROW_PROJECTIONS else run

@@ -8,7 +8,7 @@ from types import ModuleType
 import numpy as np
 
 from fleettune.model.arrays import Floats
-from fleettune.model.config import ModelConfig
+from fleettune.model.config import NARROW_PROJECTIONS, ModelConfig
 from fleettune.model.kernels.portable import BLOCK, Heads, Kernels, Norm
 
 _FLOAT = np.dtype(np.float32)
@@ -16,8 +16,9 @@ _FLOAT = np.dtype(np.float32)
 
 def suits(config: ModelConfig) -> bool:
     """The C knows only whole blocks and vectors. Every published model of the known families has such sizes."""
-    names = {name for layer in range(config.layers) for name in config.projections(layer)}
-    return config.head_dim % 32 == 0 and all(size % BLOCK == 0 for name in names for size in config.shape(name))
+    names = {name for layer in range(config.layers) for name in config.projections(layer)} - {*NARROW_PROJECTIONS}
+    has_whole_heads = all(size % 32 == 0 for size in (config.head_dim, config.delta.key_dim, config.delta.value_dim))
+    return has_whole_heads and all(size % BLOCK == 0 for name in names for size in config.shape(name))
 
 
 def runnable() -> dict[str, ModuleType]:

@@ -122,7 +122,7 @@ class Kernels:
 
     def gate(self, gate_TF: Floats, up_TF: Floats, activation: str) -> tuple[Operand, Any]:
         """activation(gate) * up, and what its gradient needs. The arguments are used up."""
-        product_TF = _sigmoid(gate_TF, activation)
+        product_TF = sigmoid(gate_TF, activation)
         product_TF *= gate_TF
         product_TF *= up_TF
         return product_TF, (gate_TF, up_TF)
@@ -132,8 +132,9 @@ class Kernels:
         (gate_TF, up_TF), (linear, cubic) = saved, ACTIVATIONS[activation]
         for some in _runs(len(gate_TF), _POSITIONS_AT_ONCE // 8):
             x, up, gradient = gate_TF[some], up_TF[some], gradient_TF[some]
-            gradient *= (sigmoid := _sigmoid(x, activation))
-            up *= gradient * (1 + x * (1 - sigmoid) * (linear + 3 * cubic * x * x if cubic else linear))
+            share = sigmoid(x, activation)
+            gradient *= share
+            up *= gradient * (1 + x * (1 - share) * (linear + 3 * cubic * x * x if cubic else linear))
             x *= gradient
         return up_TF, gate_TF
 
@@ -282,7 +283,8 @@ def _plus(x: Floats, start: Floats | None) -> Floats:
     return x if start is None else np.add(x, start, out=x)
 
 
-def _sigmoid(x: Floats, activation: str) -> Floats:
+def sigmoid(x: Floats, activation: str = "silu") -> Floats:
+    """What the activation multiplies x by. SiLU's is the plain sigmoid."""
     linear, cubic = ACTIVATIONS[activation]
     y = x * (linear / 2 + cubic / 2 * x * x if cubic else linear / 2)  # by way of tanh, which cannot overflow
     np.tanh(y, out=y)

@@ -7,7 +7,7 @@ import numpy as np
 
 from fleettune.model.arrays import Floats, Indices
 from fleettune.model.batch import Layout
-from fleettune.model.kernels.portable import Heads, Operand, soft_cap
+from fleettune.model.kernels.portable import Heads, Operand, sigmoid, soft_cap
 from fleettune.model.layer_parts import Graph, LayerParts, at_every_position
 from fleettune.model.mixers.mixer import Mixer, Prompt
 from fleettune.model.projection import Sink
@@ -22,7 +22,10 @@ class KeysAndValues(NamedTuple):
 
 
 class Attention(Mixer):
-    """In the model's last layer, a prompt's positions give keys and values and go no further."""
+    """In the model's last layer, a prompt's positions give keys and values and go no further.
+
+    With `gated_attention`, the queries' projection also gives a gate for each value of the output.
+    """
 
     def __init__(self, parts: LayerParts) -> None:
         super().__init__(parts)
@@ -33,14 +36,17 @@ class Attention(Mixer):
         x = self._run.operand(normed_TD)
         asking = x[layout.answer_rows_A] if self._parts.is_last else x
         graph["attend"] = self._queries_keys_values(asking, x, graph), self._heads(layout)
-        return self._run.operand(self._run.attend(*graph["attend"]))
+        return self._gated(self._run.attend(*graph["attend"]), graph)
 
     def backward(self, graph: Graph, gradient: Floats, into: Sink) -> Floats | None:
         parts, (qkv, heads) = self._parts, graph.pop("attend")
+        of_gates = self._gates_gradient(graph, gradient) if self._config.gated_attention else None
         q, k, v = self._run.attend_gradient(qkv, heads, gradient)
         if self._order_K is not None:
             q, k = (_reordered(x, np.argsort(self._order_K)) for x in (q, k))
         q, k = parts.normalize_gradient("query", q, graph), parts.normalize_gradient("key", k, graph)
+        if of_gates is not None:
+            q = np.hstack([x.reshape(-1, self._config.head_dim) for x in (q, of_gates)]).reshape(len(q), -1)
         q, k, v = map(self._run.operand, (q, k, v))
         normed_TD = parts.input_gradient({"q": q}, graph, into)
         if parts.is_last and normed_TD is not None:
@@ -72,15 +78,33 @@ class Attention(Mixer):
             weights = soft_cap(q[row] @ keys_GLK[:, seen].mT, config.score_cap)
             weights = np.exp(weights - weights.max(axis=-1, keepdims=True))
             attended[row] = (weights @ values_GLK[:, seen] / weights.sum(axis=-1, keepdims=True)).ravel()
-        return self._run.operand(attended)
+        return self._gated(attended, graph)
 
     def _queries_keys_values(self, asking: Operand, x: Operand, graph: Graph) -> tuple[Floats, Floats, Floats]:
         parts = self._parts
-        q = parts.normalize("query", parts.project("q", asking, graph), graph)
+        q = parts.project("q", asking, graph)
+        if self._config.gated_attention:
+            halves = np.hsplit(q.reshape(-1, 2 * self._config.head_dim), 2)
+            q, graph["gates"] = (np.ascontiguousarray(half).reshape(len(q), -1) for half in halves)
+        q = parts.normalize("query", q, graph)
         k = parts.normalize("key", parts.project("k", x, graph), graph)
         if self._order_K is not None:
             q, k = (_reordered(each, self._order_K) for each in (q, k))
         return q, k, parts.project("v", x, graph)
+
+    def _gated(self, attended: Floats, graph: Graph) -> Operand:
+        if self._config.gated_attention:
+            shares = sigmoid(graph["gates"])
+            attended *= shares
+            graph["gates"] = shares, attended
+        return self._run.operand(attended)
+
+    def _gates_gradient(self, graph: Graph, gradient: Floats) -> Floats:
+        """Returns the gates' gradient, and turns the output's into that of what was gated."""
+        shares, gated = graph.pop("gates")
+        of_gates = gradient * gated * (1 - shares)
+        gradient *= shares
+        return of_gates
 
     def _heads(self, layout: Layout) -> Heads:
         longest, (rope, window) = max(layout.lengths), self._kind
