@@ -78,8 +78,8 @@ Most changed tests follow a design that went, and their scenarios have new tests
 | `test_pace.py`, `test_stepper.py`, `test_idle_owner.py` | A dawdler may set the pace of a cluster of under eight, and slow lanes are tried only in large ones. F5 was narrowed to match |
 | `test_company.py` | One false claim may shrink a small cluster's passes to 1, where the bound was 4. Latecomers that make a quorum now train with no rehearsers, which was refused. So three stolen devices can, and only the verdict stops them |
 | `test_verdicts.py` | One liar of five now delays a sound night. The test that a cluster does not await a lone device that has left it is gone |
-| `test_votes_through_outages.py`, now `test_silence.py` | It has no case of a lost split server or of repeated losses, only a slow voter. The trial above is the only check of the first |
-| Tests with `d0_is_a_twentieth` | They raise the share of unheeded objectors to a fifth, so that a night is released past one of five. Their assertions are unchanged, but no shipped setting gives that fleet |
+| `test_votes_through_outages.py`, now `test_silence.py` | It has no case of a lost split server or of repeated losses, only a slow voter. The trial above was the only check of the first, until `b33b5f87` added it |
+| Tests with `d0_is_a_twentieth` | They raise the share of unheeded objectors to a fifth, so that a night is released past one of five. Their assertions are unchanged, but no shipped setting gives that fleet. Since `b33b5f87` they have twenty devices, and the shipped share |
 | `test_spent.py`, `test_differential_privacy.py` | After a wipe they expect fewer lines to be parked. They now count that each is taught once |
 | `test_following.py`, `test_device_folders.py`, `test_former_name.py` | A mended file now asks about its saved lines. A disk that is lost before its first round after an upgrade parks everything, where the bookmark knew its lines. A depot's machine that loses all its notes is known only by `--name`, and its reproduction was given one |
 | `test_declared_tasks.py`, one task behind another | **Its examples were shuffled when `3d304222` landed.** In their first order, none of its 216 trains after both tasks are declared, not even the 96 of the task in front. Nothing is lost, and the manual says that such a stretch waits. But the device's log still asks for a task to be declared |

@@ -28,6 +28,9 @@ The plan had only `measure_s`. But a voter that never comes could always change 
 | Tickets as leases that devices renew | It would also bound the wait for a voter that dies while it measures. It needs a record each minute, and measuring in pieces. Not built |
 | **Give up those with no ticket a minute after the last ticket** | Kept. That is three of their calls. Among up to 50 voters it tells no histories apart, since they then object |
 
+It was asked again whether a recorded fact could replace that minute. None can, since nothing records that a device will *not* come: one that is switched off says nothing, and looks like one that calls in ten seconds.
+The minute can only cost a wait among up to 50 voters. If the only split server is lost for over a minute after the others have voted, the last voters get no ticket, and the night is `incomplete`. `test_silence.py` has that case, and three in which the server comes back.
+
 The deadline counts from the first ticket, so an outage before it costs the voters nothing, and a new leader keeps it (1944). An outage that lasts from the first ticket to the deadline leaves a sound night for the next one, where the old wait began again.
 
 "Could not change it" is tested by counting the votes three times: as they are, with the missing ones at their best, and at their worst. That took 0.4 s of a core for 512 voters, so it runs in a thread, and only when a vote has come.
@@ -48,7 +51,7 @@ On three nights in ten some voters are absent or silent, and on half of the nigh
 | Sound, and all voters answer | 496 of 503, and 1 held | **484 of 491**, and none held |
 | Sound, and some do not | 196 of 201 | 27 of 213 |
 
-- **The aim was no ruined night, and one got through** (seed 372). On the third night of banking77, swapped answers took accuracy from 21.5% to 10.3%, yet the mean loss fell by 1% and the typical answer rose by only 7%. Four devices' 112 examples did not show that. Losses cannot see wrong labels on a task that is hardly learnt, and an evaluation set's accuracy can.
+- **The aim was no ruined night, and one got through** (seed 372). On the third night of banking77, swapped answers took accuracy from 21.5% to 10.3%, yet the mean loss fell by 1% and the typical answer rose by only 7%. Four devices' 112 examples did not show that. Losses cannot see wrong labels on a task that is hardly learnt, and an evaluation set's accuracy can. [A verdict now counts right answers](right-answers.md), which also mends the noisy notes below.
 - **Waiting has a price of its own.** After several nights that waited, the release is old, and a night of swapped answers can still beat it. That is the third row. Comparing with the last night that waited would take a fourth version's passes, and was not built.
 - **The last row is the cost of the rule.** Each such night goes out with the next one on which those devices vote.
 

@@ -55,7 +55,6 @@ async def review_nights(
     settings: Settings,
     evaluation_sets: EvaluationSets,
     leads: Callable[[], bool],
-    _: object = None,
 ) -> NoReturn:
     """While this coordinator leads, gives each verdict once no missing vote could change it, or at the deadline."""
     state = ledger.state
