@@ -128,6 +128,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Two decisions](two-decisions.md): a cluster's verdict and a device's choice, in place of guests, heirs, witnesses and stand-ins.
 - [Limits of the verdict](limits-of-the-verdict.md): the remedies that were tried, and the one that was kept.
 - [Silence is not consent](silence-is-not-consent.md): voters' tickets in place of guesses at who is slow, and what releases more sound nights.
+- [A verdict counts right answers](right-answers.md): why a loss misses wrong labels on a task that is hardly learnt, and how the same losses show them.
 - [One order of waits](order-of-waits.md): who may wait for whom, so that no wait is a cycle.
 - [Histories that look alike](look-alike-histories.md): what a device cannot tell about its examples.
 - [Stored centres](stored-centres.md): clusters' centres in the ledger, with no device's fingerprint.

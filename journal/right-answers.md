@@ -39,6 +39,8 @@ The nights that were trained afresh (`--seed 1`) were not looked at until the ru
 | Seeds 1000 to 1299, which were new | **0 of 297** | **759 of 765** |
 | The first 200 seeds from 2000 that end on the night of 2101 | **0 of 145** | Not counted |
 
+One sound night of the new seeds, on which some voters were unheard, was held (1219). On the noisy notes, tonight's 225 examples voted it 5.9% worse, and their mean loss rose by 4%. The rules for a hold did not change, and they do not ask whether the answers stayed right.
+
 In the other 55 of those 200, the night before had waited. The release was then the first night's, which is 4.8% right, so the swapped answers beat it, and 35 were released. That is [the price of waiting](silence-is-not-consent.md#two-hundred-fleets), and it stays.
 
 ## What lost
