@@ -63,7 +63,7 @@ def model_in(folder: Path) -> Model:
     return Model(Sketcher(BaseModel(folder)), Encoder(folder, TOKEN_LIMIT))
 
 
-def _task(name: str, skew: str, seed: int, data: Path) -> Task:
+def task_of(name: str, skew: str, seed: int, data: Path) -> Task:
     corpus, (depots, share) = _corpus(name, data), SKEWS[skew]
     are_labels = len({answer for _, (_, answer) in corpus}) < len(corpus) / 10
     if share is None and are_labels:
@@ -72,11 +72,15 @@ def _task(name: str, skew: str, seed: int, data: Path) -> Task:
     return corpora.StyledTask(task, seed, depots)
 
 
+def draw_size(dice: random.Random) -> int:
+    return max(1, min(MOST_EXAMPLES, round(MEDIAN_EXAMPLES * dice.lognormvariate(0, 1))))
+
+
 def first_day(names: tuple[str, ...], skew: str, seed: int, data: Path) -> dict[str, Day]:
     dice, days = random.Random(f"{seed} {names} {skew}"), {}
-    tasks, weights = {name: _task(name, skew, seed, data) for name in names}, [dice.uniform(1, 3) for _ in names]
+    tasks, weights = {name: task_of(name, skew, seed, data) for name in names}, [dice.uniform(1, 3) for _ in names]
     for row, name in enumerate(dice.choices(names, weights, k=dice.randint(100, 300))):
-        count = max(1, min(MOST_EXAMPLES, round(MEDIAN_EXAMPLES * dice.lognormvariate(0, 1))))
+        count = draw_size(dice)
         days[f"{seed}.{row}"] = [(name, x) for x in tasks[name].examples(dice, dice.randrange(SKEWS[skew][0]), count)]
     return days
 

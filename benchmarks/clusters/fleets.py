@@ -23,11 +23,9 @@ from benchmarks.clusters import corpora, public
 from fleettune.device.training.gradient import Sketcher
 from fleettune.lab.workloads.task import Task
 from fleettune.lab.workloads.text import CorpusTask
-from fleettune.ledger import records
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.tokens import Encoder
-from fleettune.wire import fingerprint as wire
-from tests.support.fleets import Day, Fleet, Model, Night, SimulatedDevice
+from tests.support.fleets import Day, Fleet, Model, Night, declaration
 
 DEPOTS, TOKEN_LIMIT = 12, 128
 TUNING = {
@@ -142,9 +140,7 @@ def play(
         adapters = Adapters(folder, losses, 4e-3 if folder == SMALL_MODEL else 1.5e-3)
     fleet, played, gathered = Fleet(losses=adapters, model=model), list[Night](), 0
     for kind in case.kinds if case.are_declared else ():
-        few = SimulatedDevice([("", each) for each in tasks[kind].heldout(random.Random(seed), 20)], 0, None, model)
-        centre = wire.encode_centre(model.sketcher.mean(few.examples.some(0, 20)))
-        fleet.write(records.Declare(fleet.state.grouping, kind, centre, None))
+        fleet.write(declaration(fleet.state, kind, tasks[kind].heldout(random.Random(seed), 20), model=model))
     for days in nights_of(case, devices, seed, tasks, nights):
         if adapters and played:
             adapters.train(fleet.state, played[-1].examples)

@@ -16,20 +16,10 @@ from fleettune.device.training.gradient import labels_of
 from fleettune.device.training.sharing import shared_answers
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
-from tests.support.fleets import SKETCHER, Day, Fleet, Night, SimulatedDevice, noised
-from tests.support.tasks import day_of, declare, tokens
+from tests.support.fleets import SKETCHER, Fleet, Night, SimulatedDevice, noised
+from tests.support.tasks import LIKE_LABELS, day_of, declare, labelled, tokens
 
-WORDS = "card cash lost late rate bill book flight hotel alarm song order status change cancel weather"
-TASKS = ("bank", "home", "trip")
-LABELS = Random(0).sample([f"{one} {other}" for one in WORDS.split() for other in WORDS.split()], 90)
-"""Each task has thirty of them. They have the same words, lengths and prompts, and no label in common."""
-
-
-def labelled(task: str, count: int, dice: Random, favour: float = 0.0) -> Day:
-    own = LABELS[TASKS.index(task) :: len(TASKS)]
-    favourites = dice.sample(own, 2)
-    answers = (dice.choice(favourites if dice.random() < favour else own) for _ in range(count))
-    return [(task, (f"Which kind is number {dice.randrange(10**6)}?", answer)) for answer in answers]
+TASKS = tuple(LIKE_LABELS)
 
 
 @cache

@@ -76,7 +76,7 @@ def test_a_task_that_no_census_founds_in_a_large_fleet_waits_until_it_is_declare
 @pytest.mark.parametrize(
     ("days", "trained"),
     [
-        ([chats(96) + Random(0).sample(CODES, len(CODES))], {"chats": 96, "codes": 120}),
+        ([chats(96), CODES], {"chats": 96, "codes": 120}),
         ([chats(15), chats(15) * 4], {"chats": 60}),
         ([chats(wire.TELLING)], {"chats": wire.TELLING - 1}),
     ],

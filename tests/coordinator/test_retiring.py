@@ -66,7 +66,7 @@ async def test_a_task_with_two_clusters_trains_in_the_one_that_is_not_retired():
 
 async def test_a_retired_task_is_not_brought_back_beside_the_cluster_that_its_devices_have_founded(monkeypatch):
     monkeypatch.setattr(tasks.versions, "base_of", Mock())
-    monkeypatch.setattr(tasks, "_mean_of", lambda *_: (SKETCHER.mean(tokens(day_of("chat", 20))), 20))
+    monkeypatch.setattr(tasks, "_sample_of", lambda *_: tasks.Sample(SKETCHER.mean(tokens(day_of("chat", 20))), 20))
     fleet = OperatedFleet(6, "chat", "route")
     fleet.write(records.NameCluster(fleet.homes["chat"], "chat"))
     await tasks.retire(fleet, "chat")

@@ -57,12 +57,15 @@ def test_two_tasks_with_answers_in_common_are_cut_apart_if_their_prompts_differ(
     assert starts(desks(100) + other) == [0, 100]
 
 
-def clusters_of(day: Day) -> list[str]:
+def clusters_of(day: Day, knows_labels: bool = True) -> list[str]:
     """Among chat, damage and route, which are c1 to c3."""
     fleet = Fleet()
     for task in HOMES:
         declare(fleet, task, day_of(task, 100, 999))
-    return SimulatedDevice(day, 0).chooser.clusters(centres_message(fleet.state))
+    centres = centres_message(fleet.state)
+    if not knows_labels:
+        centres.ClearField("answer_sets")
+    return SimulatedDevice(day, 0).chooser.clusters(centres)
 
 
 def by_answer(day: Day) -> Day:
@@ -92,7 +95,9 @@ def test_the_parts_of_a_sorted_file_that_could_each_be_a_new_task_wait():
 def test_a_sorted_file_whose_parts_choose_different_clusters_waits_for_a_name():
     """One of its labels is worded as the other task's answers are."""
     like_a_route = [("damage", (f"Box {n} is wet. Where to?", answer)) for n, (_, (_, answer)) in enumerate(ROUTES)]
-    assert set(clusters_of(by_answer(day_of("damage", 240)) + by_answer(like_a_route))) == {""}
+    day = by_answer(day_of("damage", 240)) + by_answer(like_a_route)
+    assert set(clusters_of(day, knows_labels=False)) == {""}
+    assert set(clusters_of(day)) == {HOMES["damage"], ""}
 
 
 @pytest.mark.parametrize(("usual", "other"), [("route", "damage"), ("damage", "route"), ("chat", "route")])

@@ -25,6 +25,7 @@ from fleettune.ledger import records, rules
 from fleettune.ledger.state import State
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.tokens import Encoder
+from fleettune.ops.operator.task_samples import Sample
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason
@@ -44,6 +45,15 @@ SKETCHER, ENCODER = SMALL = Model(Sketcher(BaseModel(SMALL_MODEL)), Encoder(SMAL
 def noised(examples: list, seed: int, model: Model = SMALL) -> bytes:
     noise_D = np.random.default_rng(seed).normal(0, wire.noise(len(examples)))
     return wire.encode(model.sketcher.total(examples, noise_D), len(examples))
+
+
+def declaration(
+    state: State, label: str, pairs: list, cluster: str | None = None, model: Model = SMALL
+) -> records.Declare:
+    """As `fleettune task` makes it."""
+    sample = Sample.of(Examples.of(pairs, model.encoder), model.sketcher, model.encoder)
+    centre = wire.encode_centre(sample.mean_D)
+    return records.Declare(state.grouping, label, centre, cluster, answer_set=sample.answer_set)
 
 
 def desks(count: int) -> list[tuple[str, str]]:

@@ -6,12 +6,14 @@ from random import Random
 from fleettune.device.examples.encoding import Examples
 from fleettune.lab.workloads import kestrel
 from fleettune.lab.workloads.fleet import Scenario
-from fleettune.ledger import records
-from fleettune.wire import fingerprint as wire
-from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, days_of
+from tests.support.fleets import ENCODER, Day, Fleet, days_of, declaration
 
 CALM = Scenario(devices=40, examples=100, drift=0, broken=0, tasks=kestrel.SHARES)
 LABELS = ["act", "animal", "thing", "food", "place", "person", "plant"]
+_WORDS = "card cash lost late rate bill book flight hotel alarm song order status change cancel weather"
+_PHRASES = Random(0).sample([f"{one} {other}" for one in _WORDS.split() for other in _WORDS.split()], 90)
+LIKE_LABELS = {task: _PHRASES[first::3] for first, task in enumerate(("bank", "home", "trip"))}
+"""Three tasks of thirty labels. They have the same words, lengths and prompts, and no label in common."""
 
 
 def days(night: int = 1, **changes) -> dict[str, Day]:
@@ -27,6 +29,13 @@ def day_of(task: str, count: int, seed: int = 0) -> Day:
     return [(task, pair) for pair in kestrel.load(task, 0, 1).examples(Random(seed), 0, count)]
 
 
+def labelled(task: str, count: int, dice: Random, favour: float = 0.0) -> Day:
+    own = LIKE_LABELS[task]
+    favourites = dice.sample(own, 2)
+    answers = (dice.choice(favourites if dice.random() < favour else own) for _ in range(count))
+    return [(task, (f"Which kind is number {dice.randrange(10**6)}?", answer)) for answer in answers]
+
+
 def favouring(labels: list[str], devices: int, favour: float = 0.9) -> dict[str, Day]:
     rng = Random(labels[0])
 
@@ -38,7 +47,7 @@ def favouring(labels: list[str], devices: int, favour: float = 0.9) -> dict[str,
 
 
 def declare(fleet: Fleet, label: str, day: Day, cluster: str | None = None) -> None:
-    fleet.write(records.Declare(fleet.state.grouping, label, wire.encode_centre(SKETCHER.mean(tokens(day))), cluster))
+    fleet.write(declaration(fleet.state, label, [pair for _, pair in day], cluster))
 
 
 def declaring(*tasks: str) -> Fleet:

@@ -30,7 +30,7 @@ class Ledger:
 @pytest.fixture
 def ledger(monkeypatch) -> Ledger:
     monkeypatch.setattr(tasks.versions, "base_of", Mock())
-    monkeypatch.setattr(tasks, "_mean_of", lambda *_: (MEAN_D, 20))
+    monkeypatch.setattr(tasks, "_sample_of", lambda *_: tasks.Sample(MEAN_D, 20))
     return Ledger()
 
 

@@ -57,7 +57,18 @@ def centres_message(state: State) -> pb.Centres:
         is_check=is_checking(state),
         checked=[name for name in state.centres if state.clusters[name].check],
         heirs={name: state.heir(name) for name in founded_at if name not in state.centres},
+        answer_sets=_answer_sets(state),
     )
+
+
+def _answer_sets(state: State) -> list[pb.AnswerSet]:
+    """A cluster also has those of the tasks that were retired into it. If one of them has none, it takes any answer."""
+    takes_any = {state.heir(name) for name, each in state.clusters.items() if not each.answer_set}
+    return [
+        pb.AnswerSet(cluster=state.heir(name), hashes=each.answer_set.hashes, coverage=each.answer_set.coverage)
+        for name, each in state.clusters.items()
+        if each.answer_set and state.heir(name) in state.centres.keys() - takes_any
+    ]
 
 
 def centres_for(request: pb.CheckInRequest, state: State, cache: CentreCache) -> pb.CheckInReply | None:

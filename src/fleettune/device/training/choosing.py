@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.device.examples.encoding import Examples
+from fleettune.device.training import answer_sets
 from fleettune.device.training.evidence import evidence
 from fleettune.device.training.gradient import Sketcher, labels_of
 from fleettune.device.training.likeness import Likeness, misfits, nearest_to_each
@@ -53,6 +54,8 @@ class Choice(NamedTuple):
     """The candidates that its answers fit about as well as any, such as twins."""
     odds: float = 0.0
     """The evidence for the likeliest."""
+    gives_its_answers: bool | None = None
+    """Whether it gives the answers of the nearest, if that is a declared labelling task."""
 
 
 def nearest_cluster(likeness: Likeness, centres: pb.Centres, among: Sequence[str] = ()) -> str:
@@ -77,6 +80,15 @@ def _fitting_best(
     lengths_C = np.linalg.norm(labels_CH, axis=1)
     is_twin_C = labels_CH @ labels_CH[best] > SAME_LABELS * lengths_C * lengths_C[best]
     return [name for name in names if name in names_C[is_twin_C | (misfits_C <= misfits_C[best] + TIE)]]
+
+
+def _by_answers(odds: Mapping[str, float], gives: Mapping[str, bool]) -> list[str]:
+    """The clusters for a run that lacks the answers of one that it looks like. None, if it must wait."""
+    most = max(odds.values())
+    likely = [name for name in odds if name not in gives and odds[name] >= most - DOUBT]
+    if shared := [name for name in gives if gives[name] and odds[name] > -wire.SURE]:
+        return shared
+    return [name for name in likely if odds[name] >= min(most, AT_HOME)]
 
 
 def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) -> str:
@@ -176,18 +188,27 @@ class Chooser:
         return self._choices[run]
 
     def _choices_beside(self, run: Run, centres: pb.Centres) -> dict[Run, Choice]:
-        """Those of the run and of any other parts of its sorted stretch. If the parts disagree, all wait for a name."""
+        """Those of the run and of any other parts of its sorted stretch.
+
+        If the parts disagree, they wait for a name, but for any whose answers leave no doubt.
+        """
         parts = [part for part, whole in self._stretches.items() if whole == self._stretches.get(run)] or [run]
         choices = {part: self._in_its_stretch(part, self._choose(part, centres), centres) for part in parts}
         chosen = {each.candidates[0] for each in choices.values() if each.candidates and not each.is_surely_stray}
-        return dict.fromkeys(parts, Choice(is_surely_stray=True)) if len(chosen) > 1 else choices
+        doubted = [part for part in parts if len(chosen) > 1 and not self._speaks_for_itself(part, choices[part])]
+        return choices | dict.fromkeys(doubted, Choice(is_surely_stray=True))
+
+    def _speaks_for_itself(self, part: Run, choice: Choice) -> bool:
+        """Whether it has a declared task's labels, or is at home by as many answers as tell a task."""
+        has_many = len(self._answers(part.start, part.stop)) >= wire.TELLING
+        return bool(choice.gives_its_answers) or (has_many and choice.odds >= AT_HOME)
 
     def _in_its_stretch(self, run: Run, alone: Choice, centres: pb.Centres) -> Choice:
         """A part of a sorted stretch that is nowhere at home goes with the whole, if its form is also nearest there.
 
         One that is surely no cluster's even when each answer counts once may be of a new task, and still waits.
         """
-        if run not in self._stretches or alone.odds >= AT_HOME:
+        if run not in self._stretches or alone.odds >= AT_HOME or alone.gives_its_answers is False:
             return alone
         if (whole := self._choice(self._stretches[run], centres)).odds <= max(0, alone.odds):
             return alone
@@ -221,6 +242,8 @@ class Chooser:
         evidence_C = self._evidence(start, stop, centres_CD, blurs_C)
         rows = slice(start, stop, 1 + (stop - start) // wire.MOST_EXAMPLES)
         sample = self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C
+        gives = answer_sets.verdicts(self._labels_E[self._different(start, stop)], centres.answer_sets)
+        lacking = [name for name in gives if not gives[name]]
         said_C = evidence_C
         if centres.is_check:  # answers that quote their prompts are a depot's own, so none need be shared
             said_C = check_odds(evidence_C, 0 if self._are_quotes(start, stop) else shared_answers(*sample))
@@ -233,6 +256,9 @@ class Chooser:
         odds = {name: float(wire.pooled(evidence_C[names_C == name])) for name in names}
         most = max(odds.values())
         likely = [name for name in names if odds[name] >= most - DOUBT]
+        if {*likely} & {*lacking}:
+            likely = _by_answers(odds, gives) or likely
+        most = max(odds[name] for name in likely)
         tied = _fitting_best(likely, names_C, centres_CD, misfits(*sample)) if likely[1:] else likely
         best = nearest_cluster(self._likeness(run, range(*run[:2])), centres, tied) if tied[1:] else tied[0]
         is_whole_task = best in centres.checked or not blurs_C[names_C == best].all()
@@ -241,16 +267,24 @@ class Chooser:
         if is_sure:
             mean_D = self._sketcher.mean(self._examples.some(start, min(stop, start + PIECE)))
             is_sure = not may_have_own_labels(mean_D, centres_CD[names_C != ""], evidence_C[names_C != ""])
-        waits = is_sure or len({*tied} & {*centres.checked} - {*centres.released}) > 1  # until losses can decide
-        return Choice([*dict.fromkeys([best, *likely])][:MOST_CANDIDATES], sighting, is_stray, waits, tied, most)
+        is_tied = len({*tied} & {*centres.checked} - {*centres.released}) > 1  # until losses can decide
+        return Choice(
+            candidates=[*dict.fromkeys([best, *likely])][:MOST_CANDIDATES],
+            sighting=sighting,
+            is_stray=is_stray,
+            is_surely_stray=is_sure or is_tied or best in lacking,
+            tied=tied,
+            odds=most,
+            gives_its_answers=gives.get(best),
+        )
 
     def _evidence(self, start: int, stop: int, centres_CD: np.ndarray, blurs_C: np.ndarray) -> np.ndarray:
         """C. Copies of an example may be the task's nature or only this device's, so the better reading counts.
 
         So it is with an answer that comes again because the words that it quotes do.
         """
-        firsts_E = np.sort(np.unique(self._examples.digests[start:stop], return_index=True)[1])
-        readings = {len(rows): rows for rows in (np.arange(start, stop), start + firsts_E)}
+        firsts_E = self._different(start, stop)
+        readings = {len(rows): rows for rows in (np.arange(start, stop), firsts_E)}
         answers_L = self._answers(start, stop)
         if SHORTEST <= len(answers_L) < len(firsts_E) and self._are_quotes(start, stop):
             readings[len(answers_L)] = answers_L
@@ -261,6 +295,10 @@ class Chooser:
 
     def _are_quotes(self, start: int, stop: int) -> bool:
         return are_quotes(self._examples.some(start, min(stop, start + PIECE)))
+
+    def _different(self, start: int, stop: int) -> np.ndarray:
+        """These rows, without any that is a copy of an earlier one."""
+        return start + np.sort(np.unique(self._examples.digests[start:stop], return_index=True)[1])
 
     def _answers(self, start: int, stop: int) -> np.ndarray:
         """The first of these rows that has each answer."""

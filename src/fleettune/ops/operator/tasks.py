@@ -24,6 +24,7 @@ from fleettune.model.tokens import Encoder
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import session, versions
 from fleettune.ops.operator.notes import Note
+from fleettune.ops.operator.task_samples import Sample, count_labels
 from fleettune.store.client import Store
 from fleettune.store.follower import Ledger
 from fleettune.store.labels import VERSION, Label
@@ -39,6 +40,10 @@ class Declared(NamedTuple):
     is_new: bool
     dropped: float
     """The share of an imported adapter's norm for which the deployment's rank had no room."""
+    labels: int = 0
+    """How many different answers it has, if it is a labelling task."""
+    coverage: float = 0.0
+    """The share of its work that is likely to give one of those."""
 
 
 async def declare(
@@ -50,6 +55,7 @@ async def declare(
     adapter: Path | None = None,
     fields: Fields = NO_FIELDS,
     is_apart: bool = False,
+    are_labels: bool | None = None,
 ) -> Declared:
     """A cluster that has this name, or that has none and already does such work, becomes the task.
 
@@ -57,7 +63,8 @@ async def declare(
     If noise leaves a doubt, only the operator can tell: by naming that cluster, or by saying that the task `is_apart`.
     """
     state, base = ledger.state, versions.base_of(deployment, ledger.state)
-    mean_D, count = _mean_of(path, fields.ignoring(deployment.ignore_fields), base, deployment.token_limit, state)
+    fields = fields.ignoring(deployment.ignore_fields)
+    mean_D, count, answer_set = _sample_of(path, fields, base, deployment.token_limit, state, are_labels)
     named = next((name for name, cluster in state.clusters.items() if cluster.label == label), None)
     unnamed = {} if is_apart else _unnamed(state)
     cluster = named or _nearest(mean_D, unnamed, wire.NEAR_DECLARED)
@@ -91,9 +98,19 @@ async def declare(
     )
     retired = {name: each.centres for name, each in state.clusters.items() if each.ended}
     like = [name for name, own in retired.items() if _nearest(mean_D, {name: own}, wire.NEAR_DECLARED)]
-    record = Declare(grouping, label, wire.encode_centre(mean_D), cluster, start, parent, like)
+    record = Declare(
+        grouping=grouping,
+        label=label,
+        centre=wire.encode_centre(mean_D),
+        cluster=cluster,
+        start=start,
+        parent=parent,
+        like=like,
+        answer_set=answer_set,
+    )
     await session.enact(ledger, record, _ADVICE)
-    return Declared(versions.resolve(state, label), count, cluster is None, dropped)
+    declared = Declared(cluster=versions.resolve(state, label), examples=count, is_new=cluster is None, dropped=dropped)
+    return declared._replace(labels=count_labels(answer_set), coverage=answer_set.coverage) if answer_set else declared
 
 
 async def retire(ledger: Ledger, task: str, into: str | None = None, note: Note | None = None) -> str | None:
@@ -137,7 +154,9 @@ def _in_doubt(mean_D: np.ndarray, centres: dict[str, list[bytes]]) -> list[str]:
     return [name for name, own in centres.items() if may_be_near(own)]
 
 
-def _mean_of(path: Path, fields: Fields, base: BaseModel, token_limit: int, state: State) -> tuple[np.ndarray, int]:
+def _sample_of(
+    path: Path, fields: Fields, base: BaseModel, token_limit: int, state: State, are_labels: bool | None
+) -> Sample:
     encoder = Encoder(base.folder, token_limit, state.bare_pairs)
     try:
         examples = Examples.of((record for _, record in read_file(path, fields)), encoder, fields.ignored)
@@ -148,8 +167,7 @@ def _mean_of(path: Path, fields: Fields, base: BaseModel, token_limit: int, stat
             f"{path} has {len(examples)} usable examples: give it at least {FEWEST_EXAMPLES}, and better twenty. "
             f"`fleettune check {path}` says what is wrong with any others."
         )
-    spread = [examples[index] for index in range(0, len(examples), 1 + len(examples) // wire.MOST_EXAMPLES)]
-    return Sketcher(base, state.old_sketches).mean(spread), len(examples)
+    return Sample.of(examples, Sketcher(base, state.old_sketches), encoder, are_labels)
 
 
 def _unnamed(state: State) -> dict[str, list[bytes]]:

@@ -24,7 +24,8 @@ def _about_waiting_work(state: State) -> list[str]:
     more = f" and {len(waiting) - NAMED:,} more" if len(waiting) > NAMED else ""
     return [
         f"What is the task of the {plural(sum(waiting.values()), 'example')} waiting on {devices}{more}? If it is a "
-        "new one, declare it with `fleettune task`. If it is one that you have, start those devices with `--task NAME`."
+        "new one, declare it with `fleettune task`. If it is one that you have, declare that again from a file that "
+        "has their labels too, or start those devices with `--task NAME`."
     ]
 
 

@@ -29,13 +29,21 @@ def check_label(label: str) -> None:
 @click.argument("examples", type=PATH)
 @click.option("--from", "adapter", type=PATH, help="A PEFT adapter of the same base model, to start from.")
 @click.option("--apart", is_flag=True, help="No unnamed cluster does this work, however like it one looks.")
+@click.option("--labels/--free-text", default=None, help="What its answers are. By default, what they look like.")
 @field_option
 @deployment_option
 @json_option
 def task(
-    label: str, examples: Path, adapter: Path | None, apart: bool, fields: Fields, deployment_file: Path, as_json: bool
+    label: str,
+    examples: Path,
+    adapter: Path | None,
+    apart: bool,
+    labels: bool | None,
+    fields: Fields,
+    deployment_file: Path,
+    as_json: bool,
 ) -> None:
-    """Declare the task NAME, from a file of twenty or so EXAMPLES.
+    """Declare the task NAME, from a file of twenty or so EXAMPLES. For a labelling task, give every label twice.
 
     Its name and its adapter then stay, and devices whose examples are like these join it. Declaring it again replaces
     the examples, keeps the adapter, and brings it back if it was retired.
@@ -43,7 +51,7 @@ def task(
     from fleettune.ops.operator import retirements, session, tasks
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> "Declared":
-        declared = await tasks.declare(deployment, store, ledger, label, examples, adapter, fields, apart)
+        declared = await tasks.declare(deployment, store, ledger, label, examples, adapter, fields, apart, labels)
         retirements.note_retirements(deployment, ledger.state)
         return declared
 
@@ -53,10 +61,19 @@ def task(
         return click.echo(json.dumps({"name": label} | declared._asdict()))
     how = "a new cluster" if declared.is_new else "which keeps its adapter"
     click.echo(f"{label} is {declared.cluster}, {how}. Its centre is the mean of {declared.examples} examples.")
+    if declared.labels:
+        click.echo(_about_labels(declared))
     if adapter:
         click.echo(f"It starts from {adapter}, which is released as its first version.")
     if declared.dropped > 0.01:
         click.echo(f"Warning: recipe.version_rank has no room for {declared.dropped:.0%} of that adapter.", err=True)
+
+
+def _about_labels(declared: "Declared") -> str:
+    rule = f"Its answers are taken for labels. It has {declared.labels}, and work with other labels will wait."
+    if declared.coverage > 1 / 2:
+        return rule
+    return f"{rule} Most come only once: declare it again with every label twice, or with --free-text if it has none."
 
 
 @click.command()

@@ -1,0 +1,126 @@
+"""Work trains in a declared labelling task only if it gives the answers of that task's file."""
+
+import asyncio
+from random import Random
+
+import pytest
+
+from fleettune.coordinator.clusters.clustering import centres_message
+from fleettune.device.examples.encoding import Examples
+from fleettune.errors import UserError
+from fleettune.ledger import records
+from fleettune.ops.operator import task_samples
+from fleettune.ops.operator.task_samples import Sample
+from fleettune.ops.status.unnamed_work import questions
+from tests.support import placing
+from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, SimulatedDevice
+from tests.support.servers import running_servers
+from tests.support.tasks import LIKE_LABELS, day_of, declare, labelled
+
+
+def declaring(*tasks: str, examples: int = 100) -> Fleet:
+    fleet = Fleet(discovers=None)
+    for task in tasks:
+        declare(fleet, task, labelled(task, examples, Random(task)))
+    return fleet
+
+
+def clusters_of(fleet: Fleet, day: Day) -> set[str]:
+    return set(SimulatedDevice(day, 0).chooser.clusters(centres_message(fleet.state)))
+
+
+def pairs_of(day: Day) -> list:
+    return [pair for _, pair in day]
+
+
+def answered(day: Day, answer: str, every: int) -> Day:
+    """Gives that answer to every so many of the examples."""
+    return [(task, (prompt, own if row % every else answer)) for row, (task, (prompt, own)) in enumerate(day)]
+
+
+@pytest.mark.parametrize("favour", [0.0, 0.8], ids=["even labels", "two favourites on each device"])
+@pytest.mark.parametrize("examples", [20, 100])
+def test_an_undeclared_labelling_task_waits_beside_like_ones_until_it_is_declared(examples, favour):
+    fleet, dice = declaring("bank", "home", examples=examples), Random(0)
+    days = {f"{task}{size}": labelled(task, size, dice, favour) for task in ("bank", "trip") for size in (60, 120, 400)}
+    night = fleet.night(days)
+    assert night.trained == {("bank", "c1"): 580} and sum(map(len, night.unplaced.values())) == 580
+    declare(fleet, "trip", labelled("trip", examples, dice))
+    assert fleet.night(night.unplaced).trained == {("trip", "c3"): 580}
+
+
+def test_a_label_that_the_file_lacks_trains_beside_those_that_it_has():
+    assert clusters_of(declaring("bank", "home"), answered(labelled("bank", 90, Random(1)), "lost song", 3)) == {"c1"}
+
+
+def test_one_label_in_common_does_not_join_two_tasks():
+    day = answered(labelled("trip", 120, Random(2)), LIKE_LABELS["bank"][0], every=4)
+    assert clusters_of(declaring("bank", examples=300), day) == {""}
+
+
+def test_a_sorted_file_of_declared_labels_trains_with_each_labels_task():
+    fleet, dice = declaring("bank", "home", examples=300), Random(3)
+    day = [each for task in ("bank", "home") for each in sorted(labelled(task, 900, dice), key=lambda x: x[1][1])]
+    device = SimulatedDevice(day, 0)
+    homes = {*zip(device.tasks, device.chooser.clusters(centres_message(fleet.state)), strict=True)}
+    assert {("bank", "c1"), ("home", "c2")} <= homes <= {("bank", "c1"), ("home", "c2"), ("bank", ""), ("home", "")}
+
+
+def test_a_cluster_takes_the_labels_of_a_task_that_is_retired_into_it():
+    fleet, day = declaring("bank", "home"), labelled("home", 120, Random(4))
+    fleet.write(records.Retire("c2", "they are one task", "c1"))
+    assert clusters_of(fleet, day) == {"c1"} and clusters_of(fleet, labelled("trip", 120, Random(4))) == {""}
+
+
+def test_short_free_answers_with_a_stock_one_train_with_their_task():
+    def numbers(count: int, dice: Random) -> Day:
+        day = [
+            ("sum", (f"Count the parcels of load {dice.random()}.", str(dice.randrange(10**5)))) for _ in range(count)
+        ]
+        return answered(day, "none", every=2)
+
+    declare(fleet := Fleet(discovers=None), "sum", numbers(40, Random(5)))
+    assert clusters_of(fleet, numbers(200, Random(6))) == {"c1"}
+
+
+def sample_of(day: Day, are_labels: bool | None = None) -> Sample:
+    return Sample.of(Examples.of(pairs_of(day), ENCODER), SKETCHER, ENCODER, are_labels)
+
+
+@pytest.mark.parametrize(
+    ("task", "are_labels"), [("damage", True), ("repair", True), ("chat", False), ("route", False)]
+)
+def test_only_answers_that_look_like_labels_are_stored_unless_the_operator_says_otherwise(task, are_labels):
+    day = day_of(task, 20)
+    assert [bool(sample_of(day, word).answer_set) for word in (None, True, False)] == [are_labels, True, False]
+
+
+def test_labels_that_every_prompt_lists_are_stored_and_words_copied_from_one_prompt_are_not():
+    words = [each.split()[0] + each.split()[1] for each in LIKE_LABELS["bank"]]
+    listed = [("", (f"Is note {row} one of {', '.join(words[:4])}?", words[row % 4])) for row in range(20)]
+    copied = [("", (f"Note {row} has the word {words[row]}. Which?", words[row])) for row in range(20)]
+    assert sample_of(listed).answer_set and not sample_of(copied).answer_set
+
+
+def test_a_file_with_too_many_answers_is_free_text_and_cannot_be_called_labels(monkeypatch):
+    monkeypatch.setattr(task_samples, "MOST_LABELS", 10)
+    day = labelled("bank", 300, Random(7))
+    assert not sample_of(day).answer_set
+    with pytest.raises(UserError, match="at most 10 labels, not 30"):
+        sample_of(day, are_labels=True)
+
+
+async def test_a_real_device_keeps_undeclared_labels_and_status_asks_until_a_file_has_them(tmp_path):
+    bank, trip = (pairs_of(labelled(task, 120, Random(8))) for task in ("bank", "trip"))
+    async with running_servers(tmp_path) as servers:
+        state = servers.ledger.state
+        await servers.start_all(discover_tasks=None)
+        await placing.declare(servers, "bank", bank)
+        await servers.open_round(["desk"])
+        await asyncio.to_thread(servers.device("desk", trip).night)
+        await servers.until(lambda: not state.round.open)
+        assert not state.clusters["c1"].trained and "120 examples waiting on desk" in questions(state)[0]
+        await placing.declare(servers, "bank", bank + trip, cluster="c1")
+        await servers.open_round([])
+        await asyncio.to_thread(servers.device("desk", trip).night)
+        assert state.clusters["c1"].trained == 120
