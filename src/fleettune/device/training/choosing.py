@@ -82,15 +82,6 @@ def _fitting_best(
     return [name for name in names if name in names_C[is_twin_C | (misfits_C <= misfits_C[best] + TIE)]]
 
 
-def _by_answers(odds: Mapping[str, float], gives: Mapping[str, bool]) -> list[str]:
-    """The clusters for a run that lacks the answers of one that it looks like. None, if it must wait."""
-    most = max(odds.values())
-    likely = [name for name in odds if name not in gives and odds[name] >= most - DOUBT]
-    if shared := [name for name in gives if gives[name] and odds[name] > -wire.SURE]:
-        return shared
-    return [name for name in likely if odds[name] >= min(most, AT_HOME)]
-
-
 def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) -> str:
     pairing_P = sketcher.mean(examples)[wire.PAIRING]
     return nearest_cluster(Likeness(sketcher.forms(examples), labels_of(examples), pairing_P, len(examples)), centres)
@@ -256,11 +247,18 @@ class Chooser:
         odds = {name: float(wire.pooled(evidence_C[names_C == name])) for name in names}
         most = max(odds.values())
         likely = [name for name in names if odds[name] >= most - DOUBT]
-        if {*likely} & {*lacking}:
-            likely = _by_answers(odds, gives) or likely
-        most = max(odds[name] for name in likely)
-        tied = _fitting_best(likely, names_C, centres_CD, misfits(*sample)) if likely[1:] else likely
-        best = nearest_cluster(self._likeness(run, range(*run[:2])), centres, tied) if tied[1:] else tied[0]
+        fits = misfits(*sample) if names[1:] else np.zeros(len(names_C))
+
+        def fittest(among: list[str]) -> tuple[str, list[str]]:
+            tied = _fitting_best(among, names_C, centres_CD, fits)
+            return nearest_cluster(self._likeness(run, range(*run[:2])), centres, tied) if tied[1:] else tied[0], tied
+
+        best, tied = fittest(likely)
+        sharing = [name for name in gives if gives[name] and odds[name] > -wire.SURE]
+        if best in lacking and sharing:
+            likely, most = sharing, max(odds[name] for name in sharing)
+            best, tied = fittest(sharing)
+        likely, tied = ([name for name in each if name == best or name not in lacking] for each in (likely, tied))
         is_whole_task = best in centres.checked or not blurs_C[names_C == best].all()
         is_stray = bool(sighting) and most < (-AT_HOME if is_whole_task else AT_HOME)
         is_sure = is_stray and most <= -wire.SURE
