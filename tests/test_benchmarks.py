@@ -48,6 +48,11 @@ class Tiny(NamedTuple):
 
 
 TINY = {
+    "clusters.declared": Tiny(
+        "--data={inputs} --sizes=20 --seeds=1 --cores=1",
+        "LABELLING, FREE_TEXT, DEVICES = ('banking', 'clinc'), (), 1\n"
+        "discovery.public.TASKS['clinc'] = discovery.public.banking",
+    ),
     "clusters.discovery": Tiny(
         "--data={inputs} --seeds=1 --cores=1 --only=even", "TASKS, MEDIAN_EXAMPLES = {'one': ('banking',)}, 8"
     ),

@@ -6,4 +6,6 @@
 
 **Cause.** A device's odds allow for a depot with labels of its own, so other labels of the same length are no clear sign of another task. Only a first census tests for answers in common.
 
-**Fix.** None yet. A declared task's examples are the operator's, so a declaration could keep the hashes of their answers. A run with many labels, and none of those, could then wait by an exact test.
+**Fix.** [A declared task keeps the hashes of its answers](../declared-answers.md), and a run that lacks them waits for `status` to ask.
+
+**Test.** `test_an_undeclared_labelling_task_waits_beside_like_ones_until_it_is_declared`, and `benchmarks.clusters.declared` on real text.
