@@ -2237,6 +2237,7 @@ class Ticket(_message.Message):
     RANK_FIELD_NUMBER: _builtins.int
     BATCH_FIELD_NUMBER: _builtins.int
     PASS_EXAMPLES_FIELD_NUMBER: _builtins.int
+    HASTE_FIELD_NUMBER: _builtins.int
     MAX_POSITIONS_FIELD_NUMBER: _builtins.int
     CODEC_FIELD_NUMBER: _builtins.int
     SKIPS_FIELD_NUMBER: _builtins.int
@@ -2266,6 +2267,8 @@ class Ticket(_message.Message):
     batch: _builtins.int
     pass_examples: _builtins.float
     """their mean in a pass, so that a cluster's legs end together; 0 is the whole batch"""
+    haste: _builtins.float
+    """where passes queue for a step, its own wait counts so many times; 0 is once"""
     max_positions: _builtins.int
     """in one step"""
     codec: _builtins.int
@@ -2308,6 +2311,7 @@ class Ticket(_message.Message):
         rank: _builtins.int = ...,
         batch: _builtins.int = ...,
         pass_examples: _builtins.float = ...,
+        haste: _builtins.float = ...,
         max_positions: _builtins.int = ...,
         codec: _builtins.int = ...,
         skips: _builtins.int = ...,
@@ -2324,7 +2328,7 @@ class Ticket(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "epochs", b"epochs", "expires_at", b"expires_at", "is_private", b"is_private", "is_rehearsal", b"is_rehearsal", "is_replay", b"is_replay", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "pass_examples", b"pass_examples", "rank", b"rank", "replaced_keys", b"replaced_keys", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "epochs", b"epochs", "expires_at", b"expires_at", "haste", b"haste", "is_private", b"is_private", "is_rehearsal", b"is_rehearsal", "is_replay", b"is_replay", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "pass_examples", b"pass_examples", "rank", b"rank", "replaced_keys", b"replaced_keys", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
