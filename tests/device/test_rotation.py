@@ -39,7 +39,7 @@ async def trained(tmp_path, monkeypatch, change, before_openings):
     """How many examples a night saves, and how often the file is opened."""
     (data := tmp_path / "data").mkdir()
     (data / "day.jsonl").write_bytes(LINES)
-    openings, read = [], sources._read
+    openings, read = [], sources.read_file
 
     def changing(path):
         openings.append(path)
@@ -47,7 +47,7 @@ async def trained(tmp_path, monkeypatch, change, before_openings):
             change(path)
         return read(path)
 
-    monkeypatch.setattr(sources, "_read", changing)
+    monkeypatch.setattr(sources, "read_file", changing)
     async with running_servers(tmp_path) as servers:
         await servers.start_all()
         await servers.open_round(["a"])
@@ -65,7 +65,7 @@ async def test_a_file_that_is_rotated_as_it_is_read_is_trained_that_night(tmp_pa
 
 
 async def test_a_file_that_never_stays_in_its_place_is_trained_as_it_was_last_read(tmp_path, monkeypatch):
-    monkeypatch.setattr(sources, "_checksum", lambda _: None)  # so that each reading parses it, and it moves
+    monkeypatch.setattr(sources, "checksum_of", lambda _: None)  # so that each reading parses it, and it moves
     assert await trained(tmp_path, monkeypatch, write_anew, range(100)) == (40, following.MOST_READINGS + 1)
 
 

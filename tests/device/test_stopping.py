@@ -185,8 +185,7 @@ async def test_a_stop_does_not_wait_for_the_rest_of_the_inbox(tmp_path):
     assert len([*folder.glob("*.csv")]) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1525: each followed file is listed in memory")
-def test_listing_a_followed_folder_takes_memory_that_does_not_grow_with_its_files(tmp_path):
+def test_listing_two_thousand_followed_files_takes_under_a_megabyte(tmp_path):
     for number in range(2000):
         (tmp_path / f"{number}.jsonl").touch()
     tracemalloc.start()

@@ -115,7 +115,7 @@ class Followed:
 
     def _note_file(self, db: sqlite3.Connection, file: int, source: Source, facts: object, reading: int) -> None:
         self._has_examples = True
-        path, written_at = printable(source.name), source.written_at % 2**63
+        path, written_at = printable(source.name), source.file.written_at % 2**63 if source.file else 0
         db.execute(
             "INSERT INTO tonight SELECT ?, ?, ?, ?, id, length, ?, ?, chain, NULL FROM queues WHERE id = ?",
             [file, path, facts, written_at, source.task, readings.view_of(db, source.fields), reading],

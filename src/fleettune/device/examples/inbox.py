@@ -11,7 +11,7 @@ from pathlib import Path
 
 from fleettune.device.examples.files import NO_FIELDS, Numbered
 from fleettune.device.examples.findings import Findings
-from fleettune.device.examples.sources import Source, is_data_file, jsonl_source, with_tasks, written_at
+from fleettune.device.examples.sources import File, checksum_of, is_data_file, task_of
 from fleettune.device.examples.writers import boot_id, has_writer
 from fleettune.device.limits import Stopped
 from fleettune.device.queue import Added, NotExamples, Queue, QueueFull, records_in
@@ -125,7 +125,7 @@ class Inbox:
         It names the last batch before, so that an earlier namesake is not taken for that beginning.
         """
         records = partial(self._records, path, stamp, may_grow, check)
-        facts = path.name, self._task_of(path), jsonl_source(path).checksum()
+        facts = path.name, task_of(self.tasks, path.name), checksum_of(path)
         if note.exists():
             with suppress(NotExamples):  # with no more examples it may be a namesake, which only its bytes tell
                 count = self.queue.add_rest(records(), *facts, after=int(note.read_bytes() or 0))
@@ -157,13 +157,10 @@ class Inbox:
                     path.rename(place)
                 return
             records = self._records(path, _stamp(path), not _is_closed(path, stamp), check)
-            count = self.queue.add_rest(records, path.name, self._task_of(path), jsonl_source(path).checksum())
+            count = self.queue.add_rest(records, path.name, task_of(self.tasks, path.name), checksum_of(path))
             log.info("Took %s more examples from %s.", f"{count:,}", path.name)
             stamp = now
         self._delete_if_finished(path, stamp)
-
-    def _task_of(self, path: Path) -> str:
-        return with_tasks([Source(path.name, list)], self.tasks)[0].task
 
     def _records(self, path: Path, stamp: str, may_grow: bool, check: Check) -> Numbered:
         for record in records_in(path, self.fields, may_grow):
@@ -197,4 +194,4 @@ def _stamp(path: Path, boot: str = "") -> str:
 def _files_in(folder: Path) -> list[Path]:
     """The oldest first. Hidden ones are still being written."""
     found = (path for path in folder.glob("[!.]*") if path.name not in (REJECTED, "lost+found"))
-    return sorted(found, key=lambda path: (written_at(path), path.name))
+    return sorted(found, key=lambda path: (File.listed(folder, path.name).written_at, path.name))

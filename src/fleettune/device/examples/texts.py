@@ -129,8 +129,9 @@ def _stored(number: int, text: str) -> _Line:
 
 def _lines_in(source: Source) -> Iterator[_Line]:
     try:
-        for number, record in source.numbered():
+        for number, record in source.records():
+            ours = source.fields.apply(record)
             with suppress(Broken):
-                yield _Line(number, record, line_digest(record))
+                yield _Line(number, ours, line_digest(ours))
     except OSError as error:
         log.warning("%s: mend that, and it is trained in a later round.", why_unreadable(source.name, error))
