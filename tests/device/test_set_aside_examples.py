@@ -214,12 +214,7 @@ async def test_a_rebase_trains_a_night_that_came_back_while_its_device_was_off(t
         assert one(db, f"SELECT count(*) FROM rows WHERE state = {Row.PARKED}") == 0
 
 
-FORGETS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 921: nothing says which lines those legs had"
-)
-
-
-@pytest.mark.parametrize("is_wiped", [False, pytest.param(True, marks=FORGETS)])
+@pytest.mark.parametrize("is_wiped", [False, True])
 def test_a_night_that_was_rolled_back_is_not_trained_after_a_restore(tmp_path, is_wiped):
     (machine := Machine(tmp_path)).write("monday.jsonl", range(10))
     ledger = machine.ledger
@@ -230,4 +225,7 @@ def test_a_night_that_was_rolled_back_is_not_trained_after_a_restore(tmp_path, i
     if is_wiped:
         machine.wipe()
     ledger.left_out = [pb.Legs(cluster="c1", start=leg, stop=leg + 1)]
-    assert machine.night() == []
+    assert (machine.night(), machine.counts["unsure"]) == ([], 10)
+    machine.wipe()  # the list now tells
+    machine.write("wednesday.jsonl", range(20, 30))
+    assert (machine.night(), machine.counts["unsure"]) == ([*range(20, 30)], 10)

@@ -208,7 +208,7 @@ class Machine:
         disk.train_in(hello := ledger.hello())
         self.list, since = LineList(disk.database, KEY, ledger), disk.position
         if self.list.differs_from(hello):
-            self.list.catch_up(ledger.era, partial(go_back, hello))
+            self.list.catch_up(hello, partial(go_back, hello))
         followed = follow(disk.database, lambda: folder_sources(self.data, self.fields), self.files)
         fields = self.fields.ignoring(self.ignore_fields)
         backlog = Backlog(followed, ledger.night, lambda: self.encoder, 192, retrains=ledger.retrains, fields=fields)

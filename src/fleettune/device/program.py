@@ -322,7 +322,7 @@ class Device:
     def _catch_up(self, hello: pb.HelloReply) -> Backlog:
         """Learns from the list what another disk has done under this name, and reads the examples."""
         since, saved = self._disk.position, self._saved
-        self._list.catch_up(hello.era, partial(go_back, hello))
+        self._list.catch_up(hello, partial(go_back, hello))
         undone = max(0, since - self._disk.position)
         self._notes.began = self._night, self._disk.position - max(0, saved - undone)
         backlog = self._read(hello)

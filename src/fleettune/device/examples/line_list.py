@@ -15,7 +15,7 @@ from typing import IO, NamedTuple, Protocol
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
-from fleettune.device.examples import list_format, merging, saving, spent
+from fleettune.device.examples import list_format, merging, saving, set_aside, spent
 from fleettune.device.examples.database import Database, Row, one
 from fleettune.device.examples.list_format import Heading, ListReader
 from fleettune.device.examples.ranges import Ranges
@@ -121,7 +121,7 @@ class LineList:
         padding = bytes(-(len(plain) + _PAGE_HEAD.size + _TAG_BYTES) % PADDING_BYTES)
         return self._cipher.encrypt(_PAGE_HEAD.pack(secrets.token_bytes(12), len(plain)) + plain + padding, _PURPOSE)
 
-    def catch_up(self, era: int, go_back: GoBack) -> None:
+    def catch_up(self, hello: pb.HelloReply, go_back: GoBack) -> None:
         """Learns what has been saved under this device's name, and takes the ledger's position. Then read the files.
 
         If the list cannot tell of all that, as when an earlier release saved it, whatever is untrained is parked.
@@ -131,12 +131,14 @@ class LineList:
             known = number if position >= one(db, "SELECT listed_position FROM device") else 0
         with tempfile.TemporaryFile(dir=self._database.path.parent) as file:
             reply = self._download(file, known)
-            if reply.era != era:
+            if reply.era != hello.era:
                 raise Refused(Reason.NEW_ERA, "a backup was restored or the base model was changed")
             with self._database.writing() as db:
                 if (reply.position, reply.number) != (position, number):
                     has_the_list = reply.number == known == number
                     self._take(db, reply, None if has_the_list else ListReader(file), go_back)
+                    if not (position or number):
+                        set_aside.park_if_unlisted(db, reply, hello.left_out)
         self.ranges.recall_earlier(reply.earlier)
 
     def inherit(self, shared: Shared) -> None:

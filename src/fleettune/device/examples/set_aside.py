@@ -5,12 +5,16 @@ cut-off leg taught, and that the next leg did not replay. If that is since its s
 anew and are in two stints. Only then is their cluster known.
 """
 
+import logging
 import sqlite3
 from collections.abc import Iterable
 
 from fleettune.device.examples.database import Database, Row
 from fleettune.device.examples.saving import UNSAVED, taught_rows
+from fleettune.device.examples.spent import park_all
 from fleettune.wire import fleet_pb2 as pb
+
+log = logging.getLogger(__name__)
 
 _IS_SET_ASIDE = """EXISTS (
     SELECT 1 FROM stints WHERE stints.cluster = rows.cluster AND rows.leg BETWEEN first_leg AND last_leg AND NOT is_back
@@ -59,6 +63,19 @@ def park_undone(db: sqlite3.Connection, position: int, era: int, left_out: Itera
         )"""
     )
     db.execute("DELETE FROM stints WHERE era IS NOT ?", [era])
+
+
+def park_if_unlisted(db: sqlite3.Connection, reply: pb.FetchListReply, left_out: Iterable[pb.Legs]) -> None:
+    """Call on a disk that has only the list to go by. If a restore has taken that back to before a night that was set
+    aside, nothing tells which lines the night had."""
+    is_restored = 0 < reply.number < reply.era
+    latest = max([reply.number, *(each.leg for each in reply.legs)])
+    if is_restored and any(legs.start > latest for legs in left_out if not legs.is_back):
+        park_all(db)
+        log.warning(
+            "This disk cannot tell which of its examples were in a night that was set aside, so the untrained ones are "
+            "parked: run `fleettune queue drop` for that night's, and `fleettune queue train` for the rest."
+        )
 
 
 def note_unsaved_passes(db: sqlite3.Connection, taught: pb.Taught) -> None:
