@@ -401,7 +401,6 @@ def test_a_queue_stays_within_its_limit_however_its_examples_fill_pages(tmp_path
     assert added and (tmp_path / "examples.db").stat().st_size <= 2**20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1524: an order's rows each get a copy of their text")
 def test_a_queue_stays_within_its_limit_while_its_examples_are_retrained(tmp_path):
     machine = Machine(tmp_path)
     Queue(machine.state, most_mb=1).add(each | {"id": "x" * 1800} for each in numbered(range(350)))

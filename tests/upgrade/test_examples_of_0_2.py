@@ -20,6 +20,22 @@ def stored(state) -> tuple[int, dict[str, list[tuple]]]:
         return db.execute("PRAGMA user_version").fetchone()[0], rows
 
 
+def test_a_row_that_waits_to_be_trained_again_keeps_its_text_though_only_it_had_a_copy(tmp_path):
+    state = unpack("0.2.0", tmp_path) / min(DEVICES) / ".fleettune"
+    with closing(sqlite3.connect(state / "examples.db")) as db, db:
+        db.executescript("""
+            INSERT INTO queues (id, kind, name) VALUES (9000, 1, 'monday'), (9001, 2, 'round 1 of c1, by order 1');
+            INSERT INTO rows (id, queue, seq, digest, chain, state, origin)
+            VALUES (9000, 9000, 0, 0, 0, 9, NULL), (9001, 9000, 1, 0, 0, 9, NULL),
+                (9002, 9001, 0, 0, 0, 0, 9000), (9003, 9001, 1, 0, 0, 0, 9001);
+            INSERT INTO texts VALUES (9000, 'kept'), (9002, 'kept'), (9003, 'erased from its origin');
+        """)
+    with Disk(state).database.reading() as db:
+        theirs = "SELECT json FROM rows JOIN texts ON row = origin WHERE queue = 9001 ORDER BY seq"
+        assert db.execute(theirs).fetchall() == [("kept",), ("erased from its origin",)]
+        assert db.execute("SELECT row FROM texts").fetchall() == [(9000,), (9003,)]
+
+
 @pytest.mark.parametrize("device", DEVICES)
 def test_a_device_of_release_0_2_keeps_every_row_and_accounts_for_every_line(tmp_path, device):
     data = unpack("0.2.0", tmp_path) / device

@@ -20,7 +20,7 @@ from google.protobuf.message import DecodeError
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.download import remove_parts
 from fleettune.device.examples import earlier_rounds, from_0_1, saving, set_aside, spent, undone
-from fleettune.device.examples.database import OF_PRESENT_FILES, Database, Row, damaged, one, unknown_format
+from fleettune.device.examples.database import HAS_TEXT, OF_PRESENT_FILES, Database, Row, damaged, one, unknown_format
 from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.replacing import Replacer, Rule, label_of
@@ -156,7 +156,7 @@ class Disk:
     def missing_since(self, position: int) -> int:
         """How many of the examples that were saved after that position are neither in its files nor in its queue."""
         with self.database.reading() as db:
-            is_here = f"({OF_PRESENT_FILES} OR id IN (SELECT row FROM texts))"
+            is_here = f"({OF_PRESENT_FILES} OR {HAS_TEXT})"
             here = one(
                 db, f"SELECT count(*) FROM rows WHERE state = {Row.SAVED} AND position > ? AND {is_here}", position
             )

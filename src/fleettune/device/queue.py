@@ -31,6 +31,7 @@ from fleettune.device.examples.adding import (
 from fleettune.device.examples.adding import insert as _insert
 from fleettune.device.examples.database import (
     FORGOTTEN,
+    HAS_TEXT,
     OF_FILES,
     OF_PRESENT_FILES,
     Database,
@@ -196,8 +197,8 @@ class Queue:
 
         Returns how many. A device that is running makes no further pass over any of them.
         """
-        count, has_text = 0, "id IN (SELECT row FROM texts)"
-        chosen = f"{has_text} AND ({waiting_too} OR origin)"
+        count = 0
+        chosen = f"{HAS_TEXT} AND ({waiting_too} OR origin)"
         with self._using():
             for _ in range(2):  # the device may read again, or hold back, what the first pass has yet to reach
                 with erasing(self._database) as db:
@@ -212,14 +213,14 @@ class Queue:
                             if unsure:
                                 _answer(db, file, Answer.DROP)
                     db.execute("UPDATE device SET erased_through = position")
-                    both = f"SELECT count(*) FROM rows WHERE state = {Row.HELD_BACK} AND cluster != '' AND {has_text}"
+                    both = f"SELECT count(*) FROM rows WHERE state = {Row.HELD_BACK} AND cluster != '' AND {HAS_TEXT}"
                     count += max(0, one(db, f"SELECT count(*) FROM held_back WHERE {IS_CONFIRMED}") - one(db, both))
                     db.execute("DELETE FROM held_back")
                     for table in "rows", "undone":  # so that they are not held again
                         db.execute(f"UPDATE {table} SET leg = 0 WHERE state = {Row.HELD_BACK} AND leg > 0")
                 count += erase_texts(self._database)
             with self._database.writing() as db:  # the operator's order still stands, and must hear that they are gone
-                ordered = f"state = {Row.DROPPED} AND origin AND position = {FORGOTTEN} AND NOT {has_text}"
+                ordered = f"state = {Row.DROPPED} AND origin AND position = {FORGOTTEN} AND NOT {HAS_TEXT}"
                 ordered += f" AND NOT EXISTS (SELECT 1 FROM rows AS its WHERE its.id = rows.origin AND its.{OF_FILES})"
                 db.execute(f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE {ordered}")
             try:

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import IO, Any, NamedTuple
 
-from fleettune.device.examples.database import FORGOTTEN, Kind, Row, chained, hashed, one, signed
+from fleettune.device.examples.database import FORGOTTEN, HAS_TEXT, OF_ORDERS, Kind, Row, chained, hashed, one, signed
 from fleettune.device.examples.digest import digest_of, objection_in
 from fleettune.device.examples.files import MAX_LINE_BYTES
 from fleettune.device.examples.findings import Findings
@@ -185,13 +185,10 @@ def give_texts_back(db: sqlite3.Connection, queue: int, name: str, spool: Spool)
         _remake_rows(db, queue, name, spool)
     db.execute("DELETE FROM forgotten WHERE queue = ?", [queue])
     unlisted = f"UPDATE rows SET digest = ? WHERE queue = {queue} AND seq = ? AND digest = 0"
-    if db.executemany(unlisted, ((each.mark, seq) for seq, each in enumerate(spool))).rowcount:
-        origins = "SELECT digest FROM rows AS its WHERE its.id = rows.origin"
-        db.execute(f"UPDATE rows SET digest = coalesce(({origins}), 0) WHERE origin AND digest = 0")
-    ordered_again = f"""SELECT id FROM rows WHERE queue IN (SELECT id FROM queues WHERE kind = {Kind.RETRAINED})
-        AND digest IN (SELECT digest FROM rows WHERE queue = {queue})"""
-    is_erased = f"""id IN (SELECT id FROM rows WHERE queue = {queue} UNION ALL {ordered_again})
-        AND id NOT IN (SELECT row FROM texts)"""
+    db.executemany(unlisted, ((each.mark, seq) for seq, each in enumerate(spool)))
+    _take_origins_digests(db, queue)
+    is_ordered_again = f"{OF_ORDERS} AND digest IN (SELECT digest FROM rows WHERE queue = {queue})"
+    is_erased = f"(queue = {queue} OR {is_ordered_again}) AND NOT {HAS_TEXT}"
     # Under `privacy.epsilon`, a leg may have begun on a row before `forget` erased it.
     is_untrained = f"+state <= {Row.SKIPPED} OR position = {FORGOTTEN} AND NOT (SELECT is_private FROM device)"
     is_unsure = f"+state = {Row.PARKED} OR +state = {Row.DROPPED} AND position IN (0, {FORGOTTEN})"
@@ -209,23 +206,26 @@ def give_texts_back(db: sqlite3.Connection, queue: int, name: str, spool: Spool)
     )
     wanted += db.execute(  # those that were left out as broken, and are not now
         f"""UPDATE rows SET state = {Row.WAITING}
-        WHERE queue = {queue} AND +state = {Row.DROPPED} AND position IS NULL AND id IN (SELECT row FROM texts)"""
+        WHERE queue = {queue} AND +state = {Row.DROPPED} AND position IS NULL AND {HAS_TEXT}"""
     ).rowcount
-    db.execute(
-        f"""INSERT OR IGNORE INTO texts SELECT rows.id, json FROM rows
-        JOIN (SELECT digest, min(id) AS own FROM rows WHERE queue = {queue} GROUP BY 1) USING (digest)
-        JOIN texts ON row = own WHERE rows.id IN ({ordered_again})"""
-    )
-    db.executemany(
-        f"""UPDATE rows SET digest = ?1 WHERE digest = ?2 AND ?3 = (SELECT json FROM texts WHERE row = rows.id)
-        AND id IN ({ordered_again})""",
-        (each for each in spool if each.mark != each.digest),
+    db.execute(  # their origins may have been forgotten, and made again
+        f"""UPDATE rows SET origin = own FROM (
+            SELECT digest AS its, min(id) AS own FROM rows WHERE queue = {queue} AND {HAS_TEXT} GROUP BY 1
+        ) WHERE digest = its AND {OF_ORDERS} AND NOT {HAS_TEXT}"""
     )
     db.executemany(
         f"UPDATE rows SET digest = ?1 WHERE queue = {queue} AND seq = ?2 AND digest != ?1",
         ((each.digest, seq) for seq, each in enumerate(spool) if each.text),
     )
+    _take_origins_digests(db, queue)
     return wanted
+
+
+def _take_origins_digests(db: sqlite3.Connection, queue: int) -> None:
+    """For the rows by which that batch is trained again."""
+    origins = "SELECT digest FROM rows AS its WHERE its.id = rows.origin"
+    its = f"{OF_ORDERS} AND origin IN (SELECT id FROM rows WHERE queue = ?)"
+    db.execute(f"UPDATE rows SET digest = ({origins}) WHERE {its}", [queue])
 
 
 def _remake_rows(db: sqlite3.Connection, queue: int, name: str, spool: Spool) -> None:

@@ -21,7 +21,6 @@ from fleettune.wire.files import sync_folder_of
 FILE = "examples.db"
 FORMAT = 5
 CHAIN_BYTES = 6
-CHAIN_MASK = 2 ** (8 * CHAIN_BYTES) - 1
 UNKNOWN_PATH = ""
 """That of a file which release 0.1.0 had read, until the folder is read again."""
 FORGOTTEN = -2
@@ -57,9 +56,11 @@ class Row(IntEnum):
 
 
 AMONG = "rows.id IN (SELECT value FROM json_each(?))"
+HAS_TEXT = "coalesce(rows.origin, rows.id) IN (SELECT row FROM texts)"
+"""A row that is trained again shares the text of its origin."""
+OF_ORDERS = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.RETRAINED})"
 OF_FILES = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.FILE})"
 OF_PRESENT_FILES = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.FILE} AND is_open)"
-OF_GONE_FILES = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.FILE} AND NOT is_open)"
 
 
 class Database:

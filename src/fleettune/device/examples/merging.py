@@ -8,11 +8,10 @@ import sqlite3
 from itertools import accumulate
 from typing import Any
 
-from fleettune.device.examples.database import CHAIN_BYTES, Kind, Row, chained, hashed, inserted, one
+from fleettune.device.examples.database import CHAIN_BYTES, HAS_TEXT, Kind, Row, chained, hashed, inserted, one
 from fleettune.device.examples.list_format import QUEUE_COLUMNS, ListedRow, ListReader
 
 _FATE = "state", "cluster", "round", "leg", "position", "since"
-_HAS_TEXT = "rows.id IN (SELECT row FROM texts)"
 _IS_UNTRAINED = f"+rows.state <= {Row.SKIPPED}"
 _PARK = f"UPDATE rows SET state = {Row.PARKED}, position = NULL"
 _IS_LISTED = "listed.queue = rows.queue AND listed.seq = rows.seq"
@@ -113,7 +112,7 @@ def _queue_for(db: sqlite3.Connection, listed: dict[str, Any]) -> int:
 def _part_if_forked(db: sqlite3.Connection, listed: dict[str, Any]) -> None:
     """Two copies of one running process may have added different examples to one queue. Nothing tells from where."""
     differs = f"""SELECT queue FROM queues CROSS JOIN rows ON queue = queues.id AND seq = :length - 1
-        WHERE key = :key AND kind = {Kind.ADDED} AND name IS NULL AND rows.chain != :chain AND {_HAS_TEXT}"""
+        WHERE key = :key AND kind = {Kind.ADDED} AND name IS NULL AND rows.chain != :chain AND {HAS_TEXT}"""
     for (queue,) in db.execute(differs, listed).fetchall():
         db.execute(f"{_PARK} WHERE queue = ? AND {_IS_UNTRAINED}", [queue])
         db.execute("UPDATE queues SET key = ? WHERE id = ?", [secrets.randbits(8 * CHAIN_BYTES), queue])
@@ -135,12 +134,11 @@ def _add_missing_rows(db: sqlite3.Connection) -> None:
     ).fetchall():
         its = "SELECT id, coalesce(origin, id), digest FROM rows WHERE id = ?"
         db.execute(f"UPDATE rows SET (copy_of, origin, digest) = ({its}), state = 0 WHERE id = ?", [source, row])
-        db.execute("INSERT INTO texts SELECT ?, json FROM texts WHERE row = ?", [row, source])
 
 
 def _take_fates(db: sqlite3.Connection, position: int) -> None:
     """A row that the other disk dropped since it had no text is not dropped where it has one."""
-    lacked_text = f"listed.state = {Row.DROPPED} AND coalesce(listed.position, -1) IN (-1, -2) AND {_HAS_TEXT}"
+    lacked_text = f"listed.state = {Row.DROPPED} AND coalesce(listed.position, -1) IN (-1, -2) AND {HAS_TEXT}"
     is_further = f"listed.state > max(rows.state, iif(is_called_new, {Row.PARKED}, {Row.SKIPPED}))"
     is_undone = f"coalesce(listed.position, 0) > {position}"
     fate = ", ".join(f"{name} = listed.{name}" for name in _FATE)

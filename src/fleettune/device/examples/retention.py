@@ -6,6 +6,8 @@ from collections.abc import Sequence
 from itertools import groupby
 
 from fleettune.device.examples.database import (
+    HAS_TEXT,
+    OF_ORDERS,
     UNKNOWN_PATH,
     Database,
     Kind,
@@ -26,14 +28,13 @@ REMEMBERED_ROWS = 100_000
 may be away for a night."""
 ERASED_AT_ONCE = 1 << 20
 """In bytes of text. A transaction needs as much room for its journal as it erases."""
-_IS_RETRAINED = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.RETRAINED})"
-_WITH_TEXT = "rows.id IN (SELECT row FROM texts)"
+_TEXTS = "texts CROSS JOIN rows ON id = row"
 
 
 def tidy(database: Database, night: int, is_whole: bool) -> None:
     """Call after each reading. `is_whole`: it has seen all the followed files."""
     with database.writing() as db:
-        is_done = f"{_WITH_TEXT} AND +state >= {Row.DROPPED}"
+        is_done = f"{HAS_TEXT} AND +state >= {Row.DROPPED}"
         db.execute(f"UPDATE rows SET round = ?, cluster = '' WHERE {is_done} AND round IS NULL", [night])
     erase_texts(database, f"round <= {night - TEXT_ROUNDS}")
     with database.writing() as db:
@@ -44,7 +45,7 @@ def _forget_rows(db: sqlite3.Connection, night: int, is_whole: bool) -> None:
     if is_whole:
         db.execute(f"UPDATE queues SET name = NULL WHERE name = '{UNKNOWN_PATH}' AND kind = {Kind.FILE}")
     # With `OR` in place of the union, SQLite would hold every row's number in memory.
-    with_text, waiting = (f"SELECT queue FROM rows WHERE {each}" for each in (_WITH_TEXT, f"state = {Row.WAITING}"))
+    with_text, waiting = (f"SELECT queue FROM rows WHERE {each}" for each in (HAS_TEXT, f"state = {Row.WAITING}"))
     is_needed = f"is_open OR is_needed OR id IN ({with_text} UNION {waiting})"
     db.execute(f"UPDATE queues SET open_in = ?1 WHERE open_in != ?1 AND ({is_needed})", [night])
     forgotten = db.execute(
@@ -72,7 +73,7 @@ def forget_oldest_batch(db: sqlite3.Connection) -> bool:
     oldest = db.execute(
         f"""SELECT id FROM queues WHERE kind != {Kind.FILE} AND (
             SELECT min(+state) > {Row.WAITING} AND max(+state) >= {Row.DROPPED} FROM rows WHERE queue = queues.id
-        ) AND NOT EXISTS (SELECT 1 FROM rows WHERE queue = queues.id AND +state >= {Row.DROPPED} AND {_WITH_TEXT})
+        ) AND NOT EXISTS (SELECT 1 FROM rows WHERE queue = queues.id AND +state >= {Row.DROPPED} AND {HAS_TEXT})
         ORDER BY id LIMIT 1"""
     ).fetchall()
     _forget(db, oldest, Row.DROPPED)
@@ -106,17 +107,20 @@ def erase_texts(database: Database, which: str = "TRUE") -> int:
     count = after = 0
     while True:
         with database.writing() as db:
-            if not (rows := _erase_some(db, f"{which} AND row > {after}")):
+            if not (rows := _erase_some(db, f"{_is_spare(which)} AND row > {after}")):
                 return count
         count, after = count + len(rows), rows[-1]
 
 
+def _is_spare(which: str) -> str:
+    """Whether a row is such a one and is finished, and so is each row that is trained again with its text."""
+    is_finished = f"+state >= {Row.DROPPED} AND {which}"
+    return f"{is_finished} AND id NOT IN (SELECT origin FROM rows WHERE {OF_ORDERS} AND origin AND NOT ({is_finished}))"
+
+
 def _erase_some(db: sqlite3.Connection, which: str) -> list[int]:
     rows, size = list[int](), 0
-    texts = db.execute(
-        f"""SELECT row, length(json) FROM texts CROSS JOIN rows ON id = row
-        WHERE state >= {Row.DROPPED} AND {which} ORDER BY row"""
-    )
+    texts = db.execute(f"SELECT row, length(json) FROM {_TEXTS} WHERE {which} ORDER BY row")
     while size < ERASED_AT_ONCE and (text := texts.fetchone()):
         rows.append(text[0])
         size += text[1]
@@ -127,9 +131,9 @@ def _erase_some(db: sqlite3.Connection, which: str) -> list[int]:
 
 def erase_oldest_texts(db: sqlite3.Connection) -> bool:
     """Some of the earliest round's. False if only examples that are unsaved or set aside have any."""
-    is_spare = f"state >= {Row.DROPPED} AND {_WITH_TEXT} AND NOT {AWAITS_RETRAINING}"
-    oldest = one(db, f"SELECT min(coalesce(round, 0)) FROM rows WHERE {is_spare}")
-    return oldest is not None and bool(_erase_some(db, f"coalesce(round, 0) = {oldest} AND NOT {AWAITS_RETRAINING}"))
+    is_spare = _is_spare(f"NOT {AWAITS_RETRAINING}")
+    oldest = one(db, f"SELECT min(coalesce(round, 0)) FROM {_TEXTS} WHERE {is_spare}")
+    return oldest is not None and bool(_erase_some(db, f"coalesce(round, 0) = {oldest} AND {is_spare}"))
 
 
 def retrain(db: sqlite3.Connection, orders: Sequence[pb.Retrain], night: int) -> int:
@@ -139,7 +143,7 @@ def retrain(db: sqlite3.Connection, orders: Sequence[pb.Retrain], night: int) ->
     while it is not for them.
     """
     names = [f"round {order.round} of {order.cluster}, by order {order.number}" for order in orders]
-    untrained = f"SELECT count(*) FROM rows WHERE {_IS_RETRAINED} AND +state <= {Row.SKIPPED}"
+    untrained = f"SELECT count(*) FROM rows WHERE {OF_ORDERS} AND +state <= {Row.SKIPPED}"
     before = one(db, untrained)
     db.execute("CREATE TEMP TABLE wanted (row INTEGER PRIMARY KEY)")
     # The ledger drops an order for an old round, whether or not that is still set aside.
@@ -155,7 +159,7 @@ def retrain(db: sqlite3.Connection, orders: Sequence[pb.Retrain], night: int) ->
         f"state = {Row.DROPPED}, position = -1 WHERE +state <= {Row.SKIPPED} AND id NOT IN wanted",
         f"state = {Row.WAITING}, position = NULL WHERE position = -1 AND id IN wanted",
     ):
-        db.execute(f"UPDATE rows SET {change} AND {_IS_RETRAINED}")
+        db.execute(f"UPDATE rows SET {change} AND {OF_ORDERS}")
     db.execute("DROP TABLE wanted")
     return int(max(0, one(db, untrained) - before))
 
@@ -166,7 +170,7 @@ def _list_wanted(db: sqlite3.Connection, order: pb.Retrain, name: str) -> None:
     says that it is set aside. Nor is it for one whose passes of a cut-off leg are in the adapter again."""
     db.execute(
         f"""WITH RECURSIVE copies (row, source) AS (
-            SELECT id, copy_of FROM rows WHERE queue IN (SELECT id FROM queues WHERE name = ?) AND {_IS_RETRAINED}
+            SELECT id, copy_of FROM rows WHERE queue IN (SELECT id FROM queues WHERE name = ?) AND {OF_ORDERS}
         ), sources (row, source) AS (
             SELECT * FROM copies UNION ALL SELECT row, copy_of FROM sources JOIN rows ON id = source WHERE copy_of
         )
@@ -201,8 +205,8 @@ def _add_again(db: sqlite3.Connection, order: pb.Retrain, name: str) -> None:
             queue, length, chain = _new_order(db, name, task), 0, hashed(name, task)
         for seq, (_, row, digest, origin) in enumerate(rows, length):
             new = "INSERT INTO rows (queue, seq, digest, chain, origin, cluster, copy_of) VALUES (?, ?, ?, ?, ?, ?, ?)"
-            copy = inserted(db, new, queue, seq, digest, chain := chained(chain, digest), origin, order.cluster, row)
-            db.execute("INSERT INTO texts SELECT ?, json FROM texts WHERE row = ?", [copy, row])
+            chain = chained(chain, digest)
+            db.execute(new, [queue, seq, digest, chain, origin, order.cluster, row])
         db.execute("UPDATE queues SET length = ?, chain = ? WHERE id = ?", [seq + 1, chain, queue])
     if made is None and (count := one(db, f"SELECT sum(count) FROM forgotten_legs WHERE {is_ordered}", *values)):
         db.execute("INSERT INTO forgotten (queue, count, is_undone) VALUES (?, ?, 1)", [_new_order(db, name), count])

@@ -200,6 +200,9 @@ _FILL_5 = (
     OR state = 5 AND queue IN (SELECT id FROM queues WHERE is_partial)
     OR state IN (1, 3) AND {_OF_GONE_FILES} AND id NOT IN (SELECT row FROM vanished)""",
     "DELETE FROM undone WHERE state = 4",
+    # A row that is trained again had a copy of its origin's text. If only that is left, it is its own origin.
+    "UPDATE rows SET origin = id WHERE id IN (SELECT row FROM texts) AND origin NOT IN (SELECT row FROM texts)",
+    "DELETE FROM texts WHERE row IN (SELECT id FROM rows WHERE origin != id)",
     "DROP TABLE vanished",
     "INSERT INTO files (id, path, reading, lines) SELECT id, name, id, length FROM queues WHERE kind = 0 AND is_open",
     "INSERT INTO file_queues SELECT id, id, 1 FROM files",

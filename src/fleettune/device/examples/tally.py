@@ -5,7 +5,7 @@ import sqlite3
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 
-from fleettune.device.examples.database import AMONG, Kind, Row
+from fleettune.device.examples.database import AMONG, HAS_TEXT, Kind, Row
 from fleettune.device.examples.feedback import IS_THUMBS_DOWN
 from fleettune.device.examples.following import Followed
 from fleettune.device.examples.progress import Progress, none_of
@@ -66,7 +66,7 @@ def counts(db: sqlite3.Connection) -> dict[str, Counter[str]]:
     for name, state, word, count, retrained in db.execute(
         f"""SELECT coalesce(name, ''), state, CASE WHEN leg = -1 THEN 'saved_or_held_back'
             WHEN {HAS_VANISHED} THEN 'vanished' WHEN {IS_THUMBS_DOWN} THEN 'thumbs_down'
-            WHEN state = {Row.SKIPPED} AND kind != {Kind.FILE} AND rows.id NOT IN (SELECT row FROM texts) THEN 'erased'
+            WHEN state = {Row.SKIPPED} AND kind != {Kind.FILE} AND NOT {HAS_TEXT} THEN 'erased'
             END, count(*), count(*) FILTER (WHERE state = {Row.SAVED} AND {is_retrained})
         FROM queues CROSS JOIN rows ON queue = queues.id
         WHERE ((kind != {Kind.FILE} OR is_open) AND state NOT IN ({Row.AWAY}, {Row.TWIN}, {Row.COPY}) OR {HAS_VANISHED})

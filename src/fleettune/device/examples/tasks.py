@@ -1,6 +1,6 @@
 """What the application says that the device does now."""
 
-from fleettune.device.examples.database import Database, Kind, Row, one
+from fleettune.device.examples.database import OF_ORDERS, Database, Row, one
 
 
 def _may_be_news(has_named: bool) -> str:
@@ -49,9 +49,8 @@ def renamed_tasks(
 def home_after_retraining(database: Database) -> str:
     """The cluster of its latest new examples, if it has since retrained some, and so is in their cluster."""
     with database.reading() as db:
-        again = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.RETRAINED})"
         is_latest = f"+state = {Row.SAVED} AND position = (SELECT position FROM device)"
-        if not one(db, f"SELECT 1 FROM rows WHERE {again} AND (+state = {Row.WAITING} OR {is_latest})"):
+        if not one(db, f"SELECT 1 FROM rows WHERE {OF_ORDERS} AND (+state = {Row.WAITING} OR {is_latest})"):
             return ""
         new = f"state = {Row.SAVED} AND origin IS NULL AND cluster != ''"
         return one(db, f"SELECT cluster FROM rows WHERE {new} ORDER BY position DESC LIMIT 1") or ""

@@ -38,6 +38,7 @@ class _Place(NamedTuple):
     """Where a row's text is to be found. A retrained row has its origin's."""
 
     row: int
+    origin: int
     kind: int
     name: str | None
     task: str
@@ -64,7 +65,7 @@ class Texts:
         """In the order of their sources."""
         with self._database.reading() as db:
             found = db.execute(
-                f"""SELECT rows.id, queues.kind, queues.name, queues.task, rows.digest, rows.chain,
+                f"""SELECT rows.id, origin.id, queues.kind, queues.name, queues.task, rows.digest, rows.chain,
                     coalesce(origin.seq, 0), (SELECT file FROM file_queues WHERE queue = its.id AND is_current),
                     its.kind = {Kind.FILE} AND (rows.origin OR rows.state > {Row.SKIPPED}), its.fields
                 FROM rows JOIN queues ON queues.id = rows.queue
@@ -76,7 +77,7 @@ class Texts:
             places = [_Place(*each) for each in found]
             equals = self._equal_lines([each for each in places if each.is_sought and each.file is None])
             for place in places:
-                if stored := place.kind != Kind.FILE and one(db, "SELECT json FROM texts WHERE row = ?", place.row):
+                if stored := one(db, "SELECT json FROM texts WHERE row = ?", place.origin):
                     line = _stored(place.seq + 1, stored)
                 elif place.file is not None:
                     line = self._line(place.file, place.seq)
