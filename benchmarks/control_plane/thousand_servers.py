@@ -84,11 +84,11 @@ async def measure(servers: int) -> dict[str, float]:
         vacancies.count(state, members, state.time + 60)
     with timed("placing_a_full_queue"):
         list(place(waiting, Counter(dict.fromkeys(boots, 8)), {each.name: each.worker for each in members}))
-    stepper._admit_new_legs()
+    stepper.legs.admit_new()
     for _ in range(3):
         with timed("a_step"):
-            await stepper._fill_step(lane := stepper._lanes[0])
-            await stepper._take_step(lane, await stepper._collect(lane), tree.schedule.plan_step)
+            await stepper._fill_step()
+            await stepper._take_step(await stepper._collect())
     with timed("naming_a_versions_legs"):
         snapshot = await stepper.snapshot()
         (publish,) = made_up_nights.versions(

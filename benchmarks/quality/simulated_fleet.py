@@ -55,7 +55,8 @@ class Setup:
     pass_examples: int = 0
     steps_a_version: int = 2
     slow: float = 0.15
-    slow_steps: int = 10
+    slow_steps: int = 3
+    """A slow device has a pass in one step of so many."""
     skips: int = 0
     """The passes in which a quick scanner does not train its own layers, for each in which it does."""
     scanner_rank: int = 32

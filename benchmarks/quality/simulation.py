@@ -15,7 +15,6 @@ import sys
 import time
 from collections import deque
 from dataclasses import dataclass, replace
-from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -87,7 +86,7 @@ class Night:
             self.is_busy[device] = True
             (self.slow if self.setup.is_slow(device) else self.quick[leg.worker]).append(leg)
             self.orders[leg.worker].append(("open", leg.device, int(self.cluster.random.integers(1, 1 << 30))))
-        if len(self.slow) > sum(map(len, self.quick)):  # lanes are relative to the median
+        if len(self.slow) > sum(map(len, self.quick)):  # a device is slow only beside quicker ones
             for leg in self.slow:
                 self.quick[leg.worker].append(leg)
             self.slow = []
@@ -104,12 +103,11 @@ class Night:
                 if examples < setup.step / len(self.quick):
                     examples += self.order_pass(leg := legs.popleft())
                     legs.extend([leg] * int(self.is_busy[leg.device]))
-        cluster.train(self.orders, slow=False)
-        if self.steps % setup.slow_steps == 0:
-            for leg in self.slow:
+        for leg in self.slow:
+            if (self.steps + leg.device) % setup.slow_steps == 0:
                 self.order_pass(leg)
-            self.slow = [leg for leg in self.slow if self.is_busy[leg.device]]
-            cluster.train(self.orders, slow=True)
+        self.slow = [leg for leg in self.slow if self.is_busy[leg.device]]
+        cluster.train(self.orders)
 
     def order_pass(self, leg: Leg) -> int:
         left = int(self.left[leg.device])
@@ -145,24 +143,19 @@ class Cluster:
         for each in self.replicas:
             each.begin_night()
         self.merge = merge.Merge(config, adapter.of_layers(self.version, range(cut)))
-        self.slow = self.replicas[0].fork()
 
-    def train(self, orders: list[list[tuple]], slow: bool) -> None:
+    def train(self, orders: list[list[tuple]]) -> None:
         count = len(self.replicas)
         for index, (worker, pipe, own) in enumerate(zip(self.workers, self.pipes, orders, strict=True)):
-            worker.upper[:] = (self.slow if slow else self.replicas[index % count]).parameters
+            worker.upper[:] = self.replicas[index % count].parameters
             pipe.send(own)
             own.clear()
         tokens, _, updates = zip(*(pipe.recv() for pipe in self.pipes), strict=True)
         started = time.thread_time()
         for index, each in enumerate(self.replicas):
             gradient = sum(worker.gradient for worker in self.workers[index::count])
-            step = partial(each.add_slow_step, slow=self.slow) if slow else each.step
-            step(gradient, sum(tokens[index::count]))
-        if slow:
-            self.slow = self.replicas[0].fork()
-        else:
-            self.steps, self.step_s = self.steps + 1, self.step_s + time.thread_time() - started
+            each.step(gradient, sum(tokens[index::count]))
+        self.steps, self.step_s = self.steps + 1, self.step_s + time.thread_time() - started
         for change, examples in (update for own in updates for update in own):
             self.merge.add(change, examples, 1.0, self.answer_tokens)
 

@@ -29,7 +29,7 @@ import uvloop
 
 from benchmarks.speed.llama_shape import write_model
 from benchmarks.speed.step import RANK, layout_of
-from fleettune.aggregator import lanes
+from fleettune.aggregator import pace
 from fleettune.aggregator.holders import Holders
 from fleettune.aggregator.workers import Workers
 from fleettune.lab.emulator.sizing import free_ports
@@ -163,7 +163,7 @@ async def measure(trial: Trial, servers: list[Member], processes: list[psutil.Pr
     config, layout = BaseModel(trial.folder).config, layout_of(trial.examples)
     credentials, counted, steps = Authority.load(trial.keys).issue("aggregator", "owner"), Counter[int](), []
     roster, worker = SimpleNamespace(alive=lambda: servers, serving=lambda: servers), servers[0].worker
-    window_s = lanes.window_s(0, max(trial.turnaround_s, 1.0), 0.0)
+    window_s = pace.WINDOW_TIMES * max(trial.turnaround_s, 1.0)
 
     async def step_cluster(index: int) -> None:
         schedule, start, tree = Schedule(config, 0), start_of(config, initial_adapter(config, RANK)), Tree(credentials)
@@ -176,19 +176,19 @@ async def measure(trial: Trial, servers: list[Member], processes: list[psutil.Pr
 
         while True:
             began = time.monotonic()
-            await holders.supply(0, holders.weights, [worker])
+            await holders.supply([worker])
             heading = holders.heading()
             step = Step(**heading, sum=heading["number"], window_s=window_s, patience_s=PATIENCE_S)
             total = combined(await tree.gather(step, [callee(*each) for each in enumerate(servers)]))
             if not total.done:  # the holder could not be reached yet
                 continue
-            collected = await holders.collect(0, step.sum, {worker: [(x.leg, step.number) for x in total.passes]})
-            if total.unreached or len(collected.legs) != len(total.passes):
+            collected = await holders.collect(step.sum, {worker: [(x.leg, step.number) for x in total.passes]})
+            if total.unreached or len(collected.passes) != len(total.passes):
                 raise click.ClickException("a step lost passes")
-            if collected.legs:
-                await holders.apply(0, collected, schedule.plan_step(len(collected.legs) * layout.answer_positions))
-            counted.update(collected.legs)
-            steps.append((index, len(collected.legs) * layout.tokens, time.monotonic() - began))
+            if collected.passes:
+                await holders.apply(collected, schedule.plan_step(len(collected.passes) * layout.answer_positions))
+            counted.update(leg for leg, _ in collected.passes)
+            steps.append((index, len(collected.passes) * layout.tokens, time.monotonic() - began))
 
     clusters = asyncio.gather(*map(step_cluster, range(trial.clusters)))
     async with asyncio.timeout(START_S):  # until every device has connected, and the servers' heaps have grown

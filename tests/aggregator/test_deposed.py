@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fleettune.aggregator.owner import Owner
+from fleettune.aggregator.passes import Unstored
 from fleettune.ledger import records as r
 from fleettune.model.recipe import Recipe
 from fleettune.store.follower import Ledger
@@ -58,9 +59,8 @@ async def test_an_owner_ends_with_its_term_even_if_nothing_cancels_it(monkeypatc
     async def load(_):
         await loaded.wait()
         parent = script.state.clusters["c1"].head.generation
-        stepper = Mock(
-            run=step, wait_for_step=asyncio.sleep, unstored_legs=0, is_lost=False, holders=Mock(are_leaving=False)
-        )
+        idle = {"unstored": Unstored(), "is_lost": False, "holders": Mock(are_leaving=False)}
+        stepper = Mock(run=step, wait_for_step=asyncio.sleep, **idle)
         return SimpleNamespace(parent=parent, weights={}, stepper=stepper, night=Mock(round=script.state.round.number))
 
     monkeypatch.setattr(Owner, "_load", load)

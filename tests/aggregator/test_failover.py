@@ -55,9 +55,9 @@ async def test_devices_go_back_to_the_last_stored_pass_and_none_is_counted_twice
     async def publish_until_dying(owner, *arguments):
         return await (asyncio.Future() if is_dying and owner._term == 1 else publish(owner, *arguments))
 
-    async def counted(holders, lane, collected, move, apply=Holders.apply):
-        stepped[holders] += len(collected.legs)
-        return await apply(holders, lane, collected, move)
+    async def counted(holders, collected, move, apply=Holders.apply):
+        stepped[holders] += len(collected.passes)
+        return await apply(holders, collected, move)
 
     monkeypatch.setattr(Owner, "_publish", publish_until_dying)
     monkeypatch.setattr(Holders, "apply", counted)

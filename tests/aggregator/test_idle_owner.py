@@ -8,7 +8,6 @@ from fleettune.aggregator.stepper import Stepper
 from fleettune.model import stored_layer
 from fleettune.store.context import running
 from tests.support.owner_bench import Bench
-from tests.support.quorum import OF_A_LARGE_CLUSTER
 
 
 async def test_an_idle_owner_has_let_go_of_its_last_snapshot(monkeypatch):
@@ -26,23 +25,11 @@ async def test_an_idle_owner_has_let_go_of_its_last_snapshot(monkeypatch):
     monkeypatch.setattr(
         owner.Owner,
         "_is_due",
-        lambda _, draft, *__: turns.put_nowait(None) if bench.cluster.head.lead else draft.stepper.unstored_legs,
+        lambda _, draft, *__: turns.put_nowait(None) if bench.cluster.head.lead else draft.stepper.unstored.passes,
     )
     async with asyncio.timeout(60), running(bench.new_owner().run()):
         await turns.get()
         assert [lead() for lead in leads] == [None, None]
-
-
-async def test_a_slow_lane_whose_legs_have_ended_gives_back_its_replica():
-    draft = await (bench := Bench()).new_owner()._load()
-    draft.stepper._turnarounds_s = OF_A_LARGE_CLUSTER | {"ann": 1.0}
-    bench.script.assign("ann")
-    async with asyncio.timeout(60), running(draft.stepper.run()):
-        while len(bench.workers.lanes) < 2:
-            await asyncio.sleep(0.01)
-        bench.state.void_leg(bench.state.devices["ann"])
-        while bench.workers.lanes != {0}:
-            await asyncio.sleep(0.01)
 
 
 async def test_an_owner_with_nothing_to_publish_returns_what_loading_has_freed(monkeypatch):

@@ -8,9 +8,10 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from fleettune.aggregator.holders import ReplicaLost
+from fleettune.aggregator.holders import Collected, ReplicaLost
+from fleettune.model.replica import Move
 from fleettune.store.presence import Roster
-from fleettune.wire.steps import Outcome
+from fleettune.wire.steps import Outcome, Tally
 from tests.support.light import CONFIG
 from tests.support.states import Script
 from tests.support.workers import PlainWorkers
@@ -21,11 +22,11 @@ async def test_a_holder_that_is_off_the_roster_is_called_only_if_none_of_its_ser
     workers = PlainWorkers(CONFIG, count=2)
     workers.members["s1"] = replace(workers.members["s1"], worker=1)
     holders = workers.new_stepper(Script("ann").state).holders
-    await holders.fork(1)
+    await holders.supply([1])
     workers.members, workers.failed_at = {}, dict.fromkeys(failed, monotonic())
-    workers.call = AsyncMock(return_value=Outcome(done=[1]))
+    workers.call = AsyncMock(return_value=Outcome(done=[1], tallies=[Tally(0, 0, 0, 0)]))
     with pytest.raises(ReplicaLost) if failed else nullcontext():
-        await holders.fork(1)
+        await holders.apply(Collected(1, [], has_gradient=True), Move(0.0, 1.0, 0.0))
 
 
 @pytest.mark.parametrize(("count", "holder"), [(1, 1), (2, 2)])
@@ -34,7 +35,7 @@ async def test_a_draining_split_server_holds_a_new_replica_only_if_there_is_no_o
     workers.members["s0"] = replace(workers.members["s0"], draining=True)
     workers.serving = lambda: Roster.serving(workers)
     holders = workers.new_stepper(Script("ann").state).holders
-    await holders.supply(0, 0, [1])
+    await holders.supply([1])
     assert [*holders._layers] == [holder] and await holders.read()
 
 
@@ -44,7 +45,7 @@ async def test_a_call_to_a_silent_holder_ends_once_an_earlier_one_has_given_it_u
         await asyncio.Future()
 
     holders = (workers := PlainWorkers(CONFIG)).new_stepper(Script("ann").state).holders
-    await holders.fork(1)
+    await holders.supply([1])
     workers.call = silence
     with pytest.raises(ReplicaLost):
         await asyncio.wait_for(holders.read(), 60)

@@ -9,7 +9,7 @@ import pytest
 
 from fleettune.aggregator import owner, saved_replica
 from fleettune.aggregator.intake import MAX_WAITING
-from fleettune.aggregator.stepper import Gathered
+from fleettune.aggregator.passes import OpenStep, TakenPass
 from fleettune.errors import UserError
 from fleettune.ledger import lineage
 from fleettune.ledger import records as r
@@ -108,13 +108,13 @@ def test_a_lead_of_release_0_1_0_is_read_and_a_later_format_is_refused():
 async def test_a_leg_that_closes_hastens_a_version_only_once_its_last_pass_has_come_or_is_lost():
     bench = Bench()
     await bench.train(draft := await bench.new_owner()._load(), 1)
-    stepper, lane = draft.stepper, draft.stepper._lanes[0]
-    ((number, leg),) = lane.legs.items()
+    stepper = draft.stepper
+    ((number, leg),) = stepper.legs.stepping.items()
     leg.counted, leg.called_at, asking = 1, 5.0, {number: Wait(steps=2, since=6.0)}
-    assert (stepper.unstored_legs, stepper.count_waiting({}), stepper.count_waiting(asking)) == (1, 0, 0)
-    leg.counted, lane.gathered = 2, Gathered(0, [(leg, CountedPass(number, 1), 2)])
+    assert (len(stepper.unstored.passes), stepper.count_waiting({}), stepper.count_waiting(asking)) == (1, 0, 0)
+    leg.counted, stepper._open = 2, OpenStep(0, [TakenPass(leg, CountedPass(number, 1), 2)])
     assert stepper.count_waiting(asking) == 0
-    lane.gathered = Gathered()
+    stepper._open = OpenStep()
     assert stepper.count_waiting(asking) == 1
     leg.counted, leg.called_at = 1, 7.0
     assert stepper.count_waiting(asking) == 1

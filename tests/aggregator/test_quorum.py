@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from fleettune.aggregator import lanes, quorum
+from fleettune.aggregator import quorum, stepper
 from fleettune.store.context import running
 from fleettune.store.receipts import Wait
 from tests.support.quorum import Cluster
@@ -33,53 +33,58 @@ async def test_a_step_that_finds_no_company_is_dropped_and_its_legs_are_ended(mo
     assert not cluster.steps and not cluster.schedule.tokens
 
 
-async def test_a_slow_device_takes_turns_with_those_that_rehearse():
+async def test_a_device_that_is_too_slow_for_a_busy_cluster_is_in_every_step_once_the_others_only_rehearse():
     cluster = Cluster("slow", "ann", "bob", slow=("slow",))
     cluster.assign("slow", quorum=3)
     for name in "ann", "bob":
         cluster.assign(name, is_rehearsal=True)
     async with running(cluster.stepper.run()):
-        await cluster.until(lambda: cluster.steps.count(["slow"]) > 10)
-    slow, rehearsed = cluster.steps.count(["slow"]), cluster.steps.count(["ann", "bob"])
-    assert slow + rehearsed == len(cluster.steps) and abs(slow - rehearsed) <= 1
+        await cluster.until(lambda: len(cluster.steps) > 10)
+    assert {*map(tuple, cluster.steps)} == {("ann", "bob", "slow")}
 
 
-async def test_a_slow_step_that_is_long_in_ending_lets_no_quick_device_step_alone_meanwhile():
-    cluster = Cluster("eve", "ann", "bob", "cat", "dan", slow=("ann", "bob"))
-    gather, is_stuck = cluster.gather, asyncio.Event()
-
-    async def first_only(step, workers):
-        if step.lane and cluster.stepper._lanes[step.lane].gathered.passes:
-            is_stuck.set()
-            await asyncio.Future()
-        return await gather(step, workers)
-
-    cluster.gather, cluster.silent = first_only, {"bob"}
-    cluster.assign("eve", quorum=2), cluster.assign("ann", quorum=3), cluster.assign("bob", quorum=3)
+async def test_a_step_waits_for_the_slowest_devices_if_its_quorum_needs_them():
+    cluster = Cluster("eve", "ann", "bob", slow=("ann", "bob"))
+    for name in "eve", "ann", "bob":
+        cluster.assign(name, quorum=2)
     async with running(cluster.stepper.run()):
-        await is_stuck.wait()
-        calls = cluster.calls
-        await cluster.until(lambda: cluster.calls > calls + 5)
-    assert not cluster.steps
+        await cluster.until(lambda: len(cluster.steps) > 5)
+    assert {*map(tuple, cluster.steps)} == {("ann", "bob", "eve")}
 
 
-async def test_a_slow_step_that_has_been_taken_is_no_company_for_a_later_quick_one():
+async def test_a_slow_devices_pass_in_one_step_is_no_company_for_the_next():
     cluster = Cluster("eve", "ann", "bob", slow=("ann", "bob"))
     cluster.assign("ann", quorum=2), cluster.assign("bob", quorum=2)
     async with running(cluster.stepper.run()):
         await cluster.until(lambda: cluster.steps)
         cluster.silent = {"ann", "bob"}
-        await cluster.until(lambda: not cluster.stepper._lanes[1].gathered.passes)
         cluster.assign("eve", quorum=2)
-        await cluster.until(lambda: cluster.stepper._lanes[0].gathered.passes)
         calls = cluster.calls
         await cluster.until(lambda: cluster.calls > calls + 5)
     assert ["eve"] not in cluster.steps
 
 
+async def test_a_long_wait_for_the_slowest_devices_is_given_up_once_newcomers_can_make_a_step(monkeypatch):
+    async def stuck_for_the_slowest(step, callees):
+        if step.patience_s > 30 and callees:
+            is_stuck.set()
+            await asyncio.Future()
+        return await gather(step, callees)
+
+    monkeypatch.setattr(stepper, "LONGEST_HOLD_S", 0.01)
+    cluster, is_stuck = Cluster("eve", "ann", slow=("eve",)), asyncio.Event()
+    gather, cluster.gather = cluster.gather, stuck_for_the_slowest
+    cluster.assign("eve")
+    async with running(cluster.stepper.run()):
+        await is_stuck.wait()
+        cluster.assign("ann")
+        await cluster.until(lambda: len(cluster.steps) > 5)
+    assert {*map(tuple, cluster.steps)} == {("ann",)}
+
+
 async def test_a_device_gains_no_lone_step_by_being_slow(monkeypatch):
     monkeypatch.setattr(quorum, "HOLD_S", 0)
-    monkeypatch.setattr(lanes, "MOST_PATIENCE_S", 0.1)
+    monkeypatch.setattr(stepper.Stepper, "_longest_pass_s", lambda _: 0.1)
     cluster = Cluster("eve", "ann", "bob", slow=("eve",))
     cluster.assign("eve", quorum=2)
     async with running(cluster.stepper.run()):

@@ -6,9 +6,10 @@ from itertools import permutations
 import msgspec
 import pytest
 
-from fleettune.aggregator import holders
+from fleettune.aggregator import holders, sizing
+from fleettune.model.recipe import PASSES_A_STEP
 from fleettune.split.slot import UNLISTED_S
-from fleettune.wire.steps import AnyOrder, Apply, Collect, Fork, Found, Read, Share, Step
+from fleettune.wire.steps import AnyOrder, Apply, Collect, Found, Read, Share, Step
 from tests.support.simulation.clock import in_simulated_time
 from tests.support.simulation.fleet import HABITS, OF_THE_NETWORK, RESTARTS, Fleet
 
@@ -22,7 +23,7 @@ def sharding(request, monkeypatch):
 @in_simulated_time
 async def test_named_passes_are_in_the_weights_once_after_a_fault_in_each_phase(fault):
     async with Fleet(seed=0).running() as fleet:
-        for phase in Found, Share, Step, Collect, Apply, Read, Fork, Step:
+        for phase in Found, Share, Step, Collect, Apply, Read, Step:
             await fleet.strike(fault, phase)
             await fleet.until_every_device_stores(within_s=15)
 
@@ -67,6 +68,54 @@ async def test_one_late_silent_or_dawdling_device_leaves_a_large_clusters_others
         fleet.habits = {"d1": habit}
         assert await passes_of_the_others() > usual / 2
     assert fleet.replicas == 1
+
+
+@in_simulated_time
+async def test_a_slow_devices_passes_are_in_the_same_steps_as_quick_ones():
+    """Bug 2170. The simulated engines also check that each pass moves the weights that it met."""
+    async with Fleet(seed=0).running() as fleet:
+        await fleet.until_every_device_stores(within_s=15)
+        fleet.steps.clear()
+        await asyncio.sleep(20)
+    with_slow = [step for step in fleet.steps if "d0" in step]
+    assert len(with_slow) > len(fleet.steps) / 3
+    assert all(len(step) > 8 for step in with_slow)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@in_simulated_time
+async def test_a_legs_first_passes_are_in_the_weights_once_when_a_step_has_several_and_engines_fail(seed, monkeypatch):
+    monkeypatch.setattr("fleettune.aggregator.stepper.size_of_step", lambda **_: sizing.Size(turns=4))
+    async with Fleet(seed).running() as fleet:
+        fleet.slow_s = {"d0": 1.3, "d1": 1.3, "d2": 1.3}
+        fleet.faults, fleet.fault_share = [*OF_THE_NETWORK, "engine restarts", "engine restarts"], 0.1
+        fleet.habits = {"d3": "late", "d4": "silent in mid-step", "d5": "answers just in time"}
+        await asyncio.sleep(30)
+        fleet.habits, fleet.fault_share = {}, 0
+        await fleet.until_every_device_stores(within_s=60)
+    assert max(max(step.values()) for step in fleet.steps) == 4
+
+
+@in_simulated_time
+async def test_a_large_clusters_steps_close_at_their_quota_and_every_device_has_its_turns():
+    async with Fleet(seed=0, devices=200).running() as fleet:
+        await fleet.until_every_device_stores(within_s=15, passes=4)
+    sizes = [step.total() for step in fleet.steps[-10:]]
+    assert PASSES_A_STEP - len(fleet.servers) <= min(sizes) <= max(sizes) <= PASSES_A_STEP + 1
+
+
+@in_simulated_time
+async def test_a_very_slow_device_stores_its_passes_and_leaves_the_others_half_of_the_time():
+    async with Fleet(seed=0).running() as fleet:
+        fleet.slow_s = {}
+        await fleet.until_every_device_stores(within_s=15)
+        fleet.steps.clear()
+        await asyncio.sleep(5)
+        steps_a_second, fleet.slow_s = len(fleet.steps) / 5, {"d0": 8}
+        fleet.steps.clear()
+        await asyncio.sleep(80)
+    assert sum(step["d0"] for step in fleet.steps) >= 3
+    assert len(fleet.steps) / 80 > steps_a_second / 2
 
 
 @in_simulated_time

@@ -1,22 +1,17 @@
 """A replica steps on exactly the passes that it then names, and its workers compute at its present weights."""
 
 import asyncio
-import random
 import weakref
 
 import numpy as np
 import pytest
 
-from fleettune.aggregator import lanes
-from fleettune.aggregator.stepper import Gathered
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, pack
 from fleettune.model.muon import unflatten
 from fleettune.model.probe import flat_probe
 from fleettune.model.stored_layer import LayerCodec, Probes
-from fleettune.split.slot import Slot
 from fleettune.store.context import running
-from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.steps import Callee, CountedPass, Outcome, Read, Step
+from fleettune.wire.steps import Callee, Outcome, Read, Step
 from tests.support.light import CONFIG
 from tests.support.quorum import OF_A_LARGE_CLUSTER
 from tests.support.replica import Replica
@@ -37,7 +32,7 @@ class FlakyWorkers(PlainWorkers):
 
     async def gather(self, step: Step, callees: list[Callee]) -> list[Outcome]:
         outcomes = await super().gather(step, callees)
-        await asyncio.sleep(0.002 * (1 + 10 * step.lane))
+        await asyncio.sleep(0.002)
         return [each for each in outcomes if self.random.random() > 1 / 3]
 
     async def call(self, order, callees: list[Callee]) -> Outcome:
@@ -58,16 +53,16 @@ async def test_each_snapshot_names_exactly_the_passes_that_have_moved_the_weight
     legs = [script.assign(name, server=f"s{index % 2}", answer_tokens=4).number for index, name in enumerate("abcd")]
     workers, named = FlakyWorkers(2, slow_leg=legs[0]), {leg: [] for leg in legs}
     stepper, read = workers.new_stepper(script.state), []
-    stepper._turnarounds_s |= OF_A_LARGE_CLUSTER
+    stepper.pace.note_turnarounds(OF_A_LARGE_CLUSTER)
 
     async def noting_reads(order, callees, call=workers.call):
         if isinstance(order, Read):
-            read.append(([leg for each in workers.applied for leg in each.legs], workers.parameters - workers.lead))
+            read.append(([leg for step in workers.applied for leg in step], workers.parameters - workers.lead))
         return await call(order, callees)
 
     workers.call = noting_reads
     async with running(stepper.run()):
-        while len(named[legs[0]]) < 10 or len({each.lane for each in workers.applied}) < 2:
+        while len(named[legs[0]]) < 10:
             await asyncio.sleep(0.01)
             if not (snapshot := await stepper.snapshot()):
                 continue
@@ -91,43 +86,6 @@ async def test_a_pass_that_is_worth_a_fraction_of_a_token_counts_for_just_that()
         snapshot = await stepper.snapshot()
     assert snapshot.checkpoint.recent_tokens == pytest.approx(0.32 * len(snapshot.update.legs[0].steps))
     assert np.frombuffer(snapshot.update.probe, "<f4").any()
-
-
-@pytest.mark.parametrize("most_age", [lanes.MOST_AGE, 0])
-async def test_a_slow_gradient_is_stepped_on_by_the_replica_that_made_it_unless_that_is_too_old(monkeypatch, most_age):
-    script = Script("slow", "b", "c")
-    slow_leg, *_ = (script.assign(name, answer_tokens=4).number for name in ("slow", "b", "c"))
-    told, overtaken = [], asyncio.Event()
-
-    class Workers(PlainWorkers):
-        async def gather(self, step, callees):
-            """A slow step lasts until the quick lane has moved on."""
-            outcomes, legs = await super().gather(step, callees), [leg for callee in callees for leg in callee.legs]
-            if step.lane:
-                told.extend(leg.counted for leg in legs)
-                while stepper.holders.weights == step.weights:
-                    overtaken.clear()
-                    await overtaken.wait()
-            overtaken.set()
-            return [
-                *outcomes,
-                Outcome(turnarounds_s={each.leg: 1.0 if each.leg == slow_leg else 0.01 for each in legs}),
-            ]
-
-    monkeypatch.setattr(lanes, "MOST_AGE", most_age)
-    stepper = (workers := Workers(CONFIG)).new_stepper(script.state)
-    stepper._turnarounds_s |= OF_A_LARGE_CLUSTER
-    async with running(stepper.run()):
-        while len(told) < 4:
-            await asyncio.sleep(0.01)
-        snapshot = await stepper.snapshot()
-    met = [each for each in workers.applied if each.lane]
-    assert all(each.legs == [slow_leg] for each in met)
-    if most_age:
-        assert len(met) >= len(snapshot.update.slow_steps) >= 3 and told == sorted(set(told))
-        assert all(each.began_after < each.merged_after for each in snapshot.update.slow_steps)
-    else:
-        assert not met and not snapshot.update.slow_steps and len(set(told)) == 1
 
 
 async def test_a_new_ticket_gains_nothing_from_steps_that_the_ledger_has_yet_to_hear_of():
@@ -166,29 +124,6 @@ def test_the_recorded_lead_is_all_that_a_version_leaves_out_whatever_the_replica
     assert (sound := recorded()) == pytest.approx(flat_probe(replica.lead), abs=1e-5) and max(sound) > 1e-3
     monkeypatch.setattr("fleettune.model.stored_layer.published", lambda parameters, lead: parameters - 2 * lead)
     assert recorded() == pytest.approx(2 * sound, abs=1e-5)
-
-
-@pytest.mark.parametrize("dawdlers", [0, 1])
-async def test_a_device_that_dawdles_is_called_slow_and_those_whose_times_only_vary_are_not(dawdlers):
-    script, dice = Script(*(names := [f"d{number}" for number in range(24)])), random.Random(0)
-    slots = {script.assign(name).number: Slot(pb.Ticket()) for name in names}
-    dawdling, called_slow = {*[*slots][:dawdlers]}, set()
-
-    def take_passes(step, callee):
-        for leg in (legs := [each.leg for each in callee.legs]):
-            slots[leg].turnarounds_s.append(2.2 if leg in dawdling else dice.lognormvariate(0, 0.3))
-        return Outcome(passes=[CountedPass(x, 1) for x in legs], turnarounds_s={x: slots[x].turnaround_s for x in legs})
-
-    (workers := PlainWorkers(CONFIG)).take_passes = take_passes
-    stepper = workers.new_stepper(script.state)
-    stepper._admit_new_legs()
-    for _ in range(100):
-        await stepper._gather(lane := stepper._lanes[0], Gathered())
-        stepper._usual_s = lanes.usual_turnaround_s(stepper._turnarounds_s.values())
-        stepper._straggling_s = lanes.straggling_s(stepper._turnarounds_s.values(), stepper._usual_s)
-        stepper._sort_again(lane)
-        called_slow |= slots.keys() - lane.legs.keys()
-    assert called_slow == dawdling
 
 
 @pytest.mark.parametrize(("is_rehearsal", "least", "most"), [(True, 0.7, 1), (False, 0.25, 0.5)])

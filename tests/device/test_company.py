@@ -44,12 +44,12 @@ def steps(monkeypatch) -> list[set[str]]:
     """The devices in each step that a replica takes. No device is called slow, however busy the machine is."""
     taken, move = [], Stepper._take_step
 
-    async def noting(stepper, lane, *rest):
-        taken.append({each.device for each in lane.gathered.assignments})
-        await move(stepper, lane, *rest)
+    async def noting(stepper, *rest):
+        taken.append({each.device for each in stepper._open.assignments})
+        await move(stepper, *rest)
 
     monkeypatch.setattr(Stepper, "_take_step", noting)
-    monkeypatch.setattr("fleettune.aggregator.lanes.lane_for", lambda *_: 0)
+    monkeypatch.setattr("fleettune.aggregator.pace.Pace.is_slow", lambda *_: False)
     return taken
 
 
@@ -153,10 +153,10 @@ async def test_the_rehearsal_of_a_small_fleet_lasts_for_all_of_a_latecomers_epoc
 async def test_each_epoch_is_trained_and_an_example_is_acknowledged_and_counted_once(tmp_path, monkeypatch):
     passed, move = Counter(), Stepper._take_step
 
-    async def counting(stepper, lane, *rest):
-        for _, counted, _ in lane.gathered.passes:
+    async def counting(stepper, *rest):
+        for _, counted, _ in stepper._open.passes:
             passed.update(examples=counted.examples, repeats=counted.repeats, tokens=counted.tokens)
-        await move(stepper, lane, *rest)
+        await move(stepper, *rest)
 
     monkeypatch.setattr(Stepper, "_take_step", counting)
     async with running_servers(tmp_path) as servers:

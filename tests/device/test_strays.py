@@ -325,7 +325,7 @@ async def test_put_off_lines_do_not_move_a_device_whose_last_ones_still_fit_no_c
 @pytest.mark.parametrize("own_sums", [0, 100], ids=["it trains alone", "they rehearse for it"])
 async def test_a_clusters_last_device_is_not_held_up_by_strays_that_wait_for_it(tmp_path, monkeypatch, own_sums):
     monkeypatch.setattr("fleettune.coordinator.clusters.regrouping.MOST_FOUNDINGS", 0)
-    monkeypatch.setattr("fleettune.aggregator.lanes.lane_for", lambda *_: 0)  # a slow device does not rehearse
+    monkeypatch.setattr("fleettune.aggregator.pace.Pace.is_slow", lambda *_: False)  # a slow device does not rehearse
     async with running_servers(tmp_path) as servers:
         await servers.start_all(quorum=3)
         await declare(servers, "sums", sums(20))

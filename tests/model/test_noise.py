@@ -103,12 +103,11 @@ def test_an_example_adds_at_most_a_length_of_one_and_its_text_changes_no_others_
         assert np.linalg.norm(np.subtract(*parts)) > 0.5
 
 
-def test_a_sum_reaches_the_weights_and_the_published_mean_only_with_noise_on_either_lane():
+def test_a_sum_reaches_the_weights_and_the_published_mean_only_with_noise():
     config = BaseModel(SMALL_MODEL).config
-    for step in PrivateReplica.step, PrivateReplica.add_slow_step:
-        replica = PrivateReplica(config, initial_adapter(config, 8), 1, 0, 0.0015, deviation=5.0)
-        rate, before = replica.fork().plan_step(10).length, replica.parameters.copy()
-        step(replica, np.ones_like(before), 10)
-        sums = (before - replica.parameters) / rate
-        assert (sums.mean(), sums.std()) == pytest.approx((1, 5), abs=0.15)
-        assert np.corrcoef(sums, replica.lead)[0, 1] == pytest.approx(-1, abs=1e-3)
+    replica, twin = (PrivateReplica(config, initial_adapter(config, 8), 1, 0, 0.0015, deviation=5.0) for _ in range(2))
+    rate, before = twin.plan_step(10).length, replica.parameters.copy()
+    replica.step(np.ones_like(before), 10)
+    sums = (before - replica.parameters) / rate
+    assert (sums.mean(), sums.std()) == pytest.approx((1, 5), abs=0.15)
+    assert np.corrcoef(sums, replica.lead)[0, 1] == pytest.approx(-1, abs=1e-3)

@@ -51,13 +51,12 @@ def test_a_lasting_change_is_learnt_by_a_replica_that_was_kept_through_many_nigh
     assert np.std(flatten(replica.published()) - target) < 0.02 / 3
 
 
-@pytest.mark.parametrize("method", ["step", "add_slow_step"])
 @pytest.mark.parametrize("tokens", [TOKENS, TOKENS / 100])
-def test_a_nights_last_step_is_in_what_is_published(method, tokens):
+def test_a_nights_last_step_is_in_what_is_published(tokens):
     """Against a twin whose last step went the other way, so that the mean's own drift cancels."""
     twins, pull = [trained_towards(flatten(UPPER), 300) for _ in range(2)], noise(np.random.default_rng(2))
     for replica, sign in zip(twins, (1, -1), strict=True):
-        getattr(replica, method)(sign * pull, tokens)
+        replica.step(sign * pull, tokens)
     weights, published = (
         np.subtract(*each) for each in zip(*((r.parameters, flatten(r.published())) for r in twins), strict=True)
     )
@@ -100,30 +99,6 @@ def test_a_run_of_tiny_steps_moves_the_published_mean_no_further_than_their_toke
     for _ in range(300):
         replica.step(pull, TOKENS // 100)
     assert np.std(flatten(replica.published()) - before) < (3 / 4 + 0.1) * usual_step
-
-
-def test_a_slow_replicas_step_does_not_depend_on_what_the_quick_lane_did_meanwhile():
-    def change_after(quick_steps):
-        replica, rng = trained_towards(flatten(UPPER), 20), np.random.default_rng(3)
-        slow, gradient = replica.fork(), noise(rng)
-        for _ in range(quick_steps):
-            replica.step(noise(rng), TOKENS)
-        before = replica.parameters.copy()
-        replica.add_slow_step(gradient, TOKENS, slow)
-        return replica.parameters - before
-
-    assert change_after(60) == pytest.approx(change_after(0), abs=1e-6)
-
-
-def test_a_slow_step_descends_and_leaves_the_quick_lanes_next_step_as_it_was():
-    plain, with_slow = (trained_towards(flatten(UPPER), 20) for _ in range(2))
-    slow, quick = (noise(np.random.default_rng(seed)) for seed in (3, 4))
-    with_slow.add_slow_step(slow, TOKENS)
-    offset = with_slow.parameters - plain.parameters
-    assert np.corrcoef(offset, slow)[0, 1] < -0.5
-    for replica in plain, with_slow:
-        replica.step(quick, TOKENS)
-    assert np.std(with_slow.parameters - plain.parameters - offset) < 0.05 * np.std(offset)
 
 
 @pytest.mark.parametrize("length", [0.0, 1e-30, 1e-12, 1e6])

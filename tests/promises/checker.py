@@ -42,7 +42,7 @@ OF_ANY_RUN: Checks = {
     "G1": [passes.gradients_meet_their_weights],
     "G4": [passes.stamps],
     "G6": [passes.pull_is_bounded, passes.allowances_never_rise],
-    "G7": [passes.slow_steps_have_their_own_replicas],
+    "G7": [passes.no_step_is_overtaken],
     "F13": [liveness.rounds_close_on_time],
     "F16": [liveness.no_slot_leaks],
     "R2": [safety.holds_hold],

@@ -345,8 +345,8 @@ def apply_an_overtaken_step(record):
         line["legs"][0]["steps"].append(10**9)
 
 
-def merge_an_ancient_slow_replica(record):
-    record.replica_updates()[0]["slow_steps"].append({"step": 0, "began_after": 0, "merged_after": 2049})
+def step_on_an_overtaken_gradient(record):
+    record.replica_updates()[0]["turns"].append([1])
 
 
 def step_alone(record):
@@ -361,7 +361,7 @@ FALSEHOODS = {
     drop_a_replicas_lead: "has dropped what its replica was ahead by",
     step_as_if_for_one_token: "less than its updates are worth",
     apply_an_overtaken_step: "a gradient of earlier weights",
-    merge_an_ancient_slow_replica: "a slow replica that is too old",
+    step_on_an_overtaken_gradient: "a gradient of earlier weights",
     lose_an_acknowledged_update: "is not in the ledger",
     leave_an_update_out_of_its_version: "is in 0 versions",
     merge_an_update_twice: "is in 2 versions",

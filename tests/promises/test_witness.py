@@ -4,7 +4,7 @@ import pytest
 
 from tests.promises.calls.engines import Evidence, StoredStep, has_one_set_of_weights, holds_its_passes
 
-STEP = StoredStep("a step", passes=("a", "b"), is_slow=False)
+STEP = StoredStep("a step", passes=("a", "b"))
 
 
 def backward(name: str, there: str, back: str, is_new: bool = True) -> list[dict]:
@@ -35,7 +35,6 @@ def test_a_pass_that_is_summed_again_is_found(lines):
     assert not holds_its_passes(evidence(more=again[:lines]), STEP)
 
 
-@pytest.mark.parametrize("is_slow", [False, True])
 @pytest.mark.parametrize("wrong", [{"shared": "earlier"}, {"back": "rewritten"}], ids=["stale", "changed in mid-pass"])
-def test_a_pass_at_other_weights_is_found(wrong, is_slow):
-    assert not has_one_set_of_weights(evidence(**wrong), STEP._replace(is_slow=is_slow))
+def test_a_pass_at_other_weights_is_found(wrong):
+    assert not has_one_set_of_weights(evidence(**wrong), STEP)

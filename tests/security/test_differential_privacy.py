@@ -28,15 +28,11 @@ from tests.support.worker_cluster import Cluster
 EXAMPLES = 20
 
 
-async def test_workers_noise_follows_one_series_on_both_lanes_and_begins_anew_where_an_engine_is_lost(
-    tmp_path, monkeypatch
-):
-    async def noise_of_a_step(lane: int = 0) -> np.ndarray:
-        if lane:
-            await cluster.holders.fork(lane)
-        _, collected = await cluster._collect(lane, cluster.holders.weights)
+async def test_workers_noise_follows_one_series_and_begins_anew_where_an_engine_is_lost(tmp_path, monkeypatch):
+    async def noise_of_a_step() -> np.ndarray:
+        _, collected = await cluster._collect()
         before = await cluster.parameters()
-        await cluster.holders.apply(lane, collected, Move(1e-4, 1, 0, is_slow=bool(lane), noise=10.0))
+        await cluster.holders.apply(collected, Move(1e-4, 1, 0, noise=10.0))
         return (before - await cluster.parameters()) / 1e-3
 
     def taken_back(earlier_LN: np.ndarray, later_LN: np.ndarray) -> list[int]:
@@ -46,10 +42,10 @@ async def test_workers_noise_follows_one_series_on_both_lanes_and_begins_anew_wh
     mishaps = Mishaps(tmp_path, monkeypatch)
     async with running_bench(tmp_path) as bench:
         cluster = Cluster(bench, "split", name="noisy")
-        first, slow = await noise_of_a_step(), await noise_of_a_step(lane=1)
-        assert set(taken_back(first, slow)) == {1}
+        first, second = await noise_of_a_step(), await noise_of_a_step()
+        assert set(taken_back(first, second)) == {1}
         mishaps.plan("applying", "killed")
-        assert taken_back(slow, retaken := await noise_of_a_step())[0] == 0
+        assert taken_back(second, retaken := await noise_of_a_step())[0] == 0
         cluster = Cluster(bench, "split", name="noisy")
         assert set(taken_back(retaken, await noise_of_a_step())) == {0}
 

@@ -7,7 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from fleettune.aggregator import lanes
+from fleettune.aggregator.pace import Pace
 from fleettune.coordinator import fleet_view
 from fleettune.ledger import records
 from fleettune.ledger.state import Device, State
@@ -17,6 +17,7 @@ from fleettune.split.demand import FIRST_LEGS, legs_wanted
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
+from fleettune.wire.steps import LAST_LANE
 from tests.split.test_leg import Bench, backward, bench, forward  # noqa: F401
 from tests.split.test_limits import pool_of
 
@@ -44,7 +45,7 @@ async def test_a_leg_whose_gradients_are_always_late_may_only_close(bench: Bench
         assert len(reasons) < 20
         asking = asyncio.create_task(bench.call("futile", calls.FORWARD, forward(leg)))
         while not asking.done():
-            await owner.step([leg], patience_s=0.01, window_s=0.1, lane=lanes.LAST_LANE)
+            await owner.step([leg], patience_s=0.01, window_s=0.1, lane=LAST_LANE)
         try:
             await bench.call("futile", calls.BACKWARD, backward(asking.result()))
         except Refused as refusal:
@@ -92,9 +93,9 @@ async def test_devices_that_open_their_first_legs_and_send_nothing_leave_a_place
 
 @pytest.mark.parametrize("devices", [1, 5])
 async def test_devices_that_have_a_cluster_to_themselves_cannot_make_its_steps_endless(devices: int):
-    usual_s = lanes.usual_turnaround_s([1e4] * devices)
-    assert lanes.patience_s(0, usual_s) < 30 > lanes.window_s(0, usual_s, 0)
-    assert lanes.patience_s(lanes.LAST_LANE, usual_s) + lanes.window_s(lanes.LAST_LANE, usual_s, 0) < 900
+    pace = Pace()
+    pace.note_turnarounds({f"d{number}": 1e4 for number in range(devices)})
+    assert pace.patience_s < 30 > pace.window_s
 
 
 async def test_a_key_that_is_replaced_counts_as_revoked():

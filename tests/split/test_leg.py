@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 import pytest_asyncio
 
-from fleettune.aggregator.lanes import LAST_LANE
 from fleettune.device.training.leg import Leg
 from fleettune.model.adapter import unpack
 from fleettune.model.batch import Batch, Branch, sequences_of, size_of
@@ -21,7 +20,7 @@ from fleettune.wire.caller import _key_in
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.seal import Seal
-from fleettune.wire.steps import Callee, LegProgress
+from fleettune.wire.steps import LAST_LANE, Callee, LegProgress
 from tests.support.models import random_examples
 from tests.support.orders import a_step
 from tests.support.reference import Reference, distance, products

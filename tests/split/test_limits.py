@@ -6,7 +6,6 @@ from unittest.mock import Mock
 
 import pytest
 
-from fleettune.aggregator import lanes
 from fleettune.model.recipe import Recipe
 from fleettune.split.demand import BusyShare, legs_wanted
 from fleettune.split.pool import SlotPool
@@ -64,12 +63,6 @@ async def test_a_pass_that_found_no_room_holds_back_new_legs_unless_its_lane_is_
     assert not slot.is_queued(slot.opened_at)
     slot.waiting.was_left_behind = True
     assert slot.is_queued(slot.opened_at) == (lane == 0)
-
-
-def test_a_slower_lanes_window_is_longer_and_bounded():
-    windows_s = [lanes.window_s(lane, 0.2, 0.0) for lane in range(lanes.LAST_LANE + 1)]
-    assert windows_s == pytest.approx([0.3, 0.9, 2.7, 8.1])
-    assert lanes.window_s(lanes.LAST_LANE, lanes.MOST_TURNAROUND_S, 100.0) == 60
 
 
 def test_the_busy_share_follows_the_latest_seconds_however_often_it_is_read():

@@ -51,10 +51,10 @@ def every_other_pass_on_a_tray(monkeypatch):
     [(["split"], False), (["left", "right"], False), (["split", "left"], False), (["split", "left", "right"], True)],
     ids=["one engine", "three engines", "two workers", "two holders"],
 )
-async def test_steps_of_both_lanes_equal_peft_in_one_process(bench, monkeypatch, servers, is_sharded):
+async def test_steps_equal_peft_in_one_process(bench, monkeypatch, servers, is_sharded):
     monkeypatch.setattr(holders, "LEAST_SHARD_BYTES", 1 if is_sharded else 1 << 40)
     cluster = Cluster(bench, *servers)
-    assert [await cluster.step(), await cluster.step(lane=1, meanwhile=1), await cluster.step()] == [DEVICES] * 3
+    assert [await cluster.step() for _ in range(3)] == [DEVICES] * 3
     assert await cluster.error() < ROUNDING
 
 
@@ -98,7 +98,7 @@ async def test_a_gradient_is_refused_if_a_slow_step_has_moved_the_weights_since_
     collect, passes = await collected(bench, owner, lane=1)
     step = asyncio.create_task(owner.step([leg]))
     prediction = await bench.call("overtaken", calls.FORWARD, forward(leg))
-    apply = Apply(**owner.heading(lane=1), collected=collect.number, passes=passes, move=Move(0.01, 1, 0, is_slow=True))
+    apply = Apply(**owner.heading(lane=1), collected=collect.number, passes=passes, move=Move(0.01, 1, 0))
     assert (await owner.order(apply, [bench.split])).done
     assert await bench.refusal("overtaken", calls.BACKWARD, backward(prediction)) == Reason.LATE_GRADIENT
     assert not (await step).passes and not owner.gradient.any()
@@ -123,7 +123,7 @@ async def test_a_sum_counts_only_if_the_owner_has_heard_of_its_passes(bench, is_
 async def test_a_sum_moves_the_weights_once_however_often_that_is_ordered(bench):
     owner, callees = bench.owner(), [Callee(bench.split.name, bench.split.peer_address, [])]
     collect, passes = await collected(bench, owner)
-    own = {"collected": collect.number, "passes": passes, "move": Move(0.01, 1, 0, is_slow=False)}
+    own = {"collected": collect.number, "passes": passes, "move": Move(0.01, 1, 0)}
     apply, read = Apply(**owner.heading(), **own), Read(**owner.heading(), weights=1, layer=0)
     first = [await owner.tree.call(order, callees) for order in (apply, read)]
     assert first[0].probe and first[1].stored.mean
@@ -135,7 +135,7 @@ async def test_a_sum_moves_the_weights_once_however_often_that_is_ordered(bench)
 async def test_a_holder_steps_only_on_a_sum_that_has_exactly_the_passes_that_the_order_names(bench):
     collect, passes = await collected(bench, owner := bench.owner())
     for named in [], 2 * passes, [*passes, (0, 0)], passes:
-        apply = Apply(**owner.heading(), collected=collect.number, passes=named, move=Move(0.01, 1, 0, is_slow=False))
+        apply = Apply(**owner.heading(), collected=collect.number, passes=named, move=Move(0.01, 1, 0))
         assert bool((await owner.order(apply, [bench.split])).done) == (named == passes)
 
 

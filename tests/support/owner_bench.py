@@ -87,7 +87,7 @@ class Bench:
         )
 
     async def founded(self, draft):
-        await draft.stepper.holders.supply(0, 0, [1])
+        await draft.stepper.holders.supply([1])
         return self.held(draft)
 
     async def trained_draft(self):

@@ -1,7 +1,5 @@
 """A replica in one process: the product's schedule and moves, with the weights and optimizer that holders keep."""
 
-from copy import copy
-
 import numpy as np
 
 from fleettune.aggregator.holders import Start
@@ -12,7 +10,7 @@ from fleettune.model.muon import Muon, flatten, unflatten
 from fleettune.model.private_replica import PrivateSchedule
 from fleettune.model.probe import flat_probe
 from fleettune.model.recipe import Recipe
-from fleettune.model.replica import Move, Schedule
+from fleettune.model.replica import Schedule
 from fleettune.model.stored_layer import LayerCodec, StoredLayer, published
 
 
@@ -38,26 +36,13 @@ class Replica(Schedule):
     def step(self, gradient: Floats, tokens: float) -> None:
         """Steps on a sum of passes' gradients, which was computed at the present parameters."""
         if tokens > 0:
-            self._take(self.plan_step(tokens), gradient, self.optimizer)
-
-    def fork(self) -> "Replica":
-        """A slow lane's replica. It takes one step, without momentum, and what this one does meanwhile is not in it."""
-        slow = copy(self)
-        slow.parameters, slow.optimizer = self.parameters.copy(), self.optimizer.copy()
-        del slow._momentum, slow.lead
-        return slow
-
-    def add_slow_step(self, gradient: Floats, tokens: float, slow: "Replica | None" = None) -> None:
-        """Has the fork that made this gradient step on it, and merges the change. By default, a fork made just now."""
-        if tokens > 0:
-            self._take(self.plan_slow_step(tokens, slow or self), gradient, (slow or self).optimizer)
+            move = self.plan_step(tokens)
+            change = move.change(gradient, self.optimizer, self._momentum)
+            move.apply(change, self.parameters, self.lead)
+            self.note_taken(move, flat_probe(change))
 
     def published(self) -> Adapter:
         return unflatten(published(self.parameters, self.lead), self._shapes)
-
-    def _take(self, move: Move, gradient: Floats, optimizer: Muon) -> None:
-        move.apply(change := move.change(gradient, optimizer, self._momentum), self.parameters, self.lead)
-        self.note_taken(move, flat_probe(change))
 
 
 class PrivateReplica(Replica, PrivateSchedule):

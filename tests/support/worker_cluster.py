@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 from concurrent.futures import ThreadPoolExecutor
-from copy import copy
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -47,20 +46,16 @@ class Cluster:
         self.holders = Holders(self._stored, workers, cluster=name or f"w{number}", number=number, lineage=lineage)
         self.holders.is_exact = True
 
-    async def step(self, lane: int = 0, meanwhile: int = 0) -> int:
-        """Returns how many passes it had. A slow lane's is overtaken by `meanwhile` steps of the usual one."""
-        if lane:
-            await self.holders.fork(lane)
-        weights, fork, twins_fork = self.holders.weights, copy(self.schedule), self.twin.fork()
-        for _ in range(meanwhile):
-            await self.step()
-        examples, collected = await self._collect(lane, weights)
-        self._reference.load(unflatten(twins_fork.parameters, self._upper))
-        gradient = sum(self._reference.one_pass(examples[leg])[1] * len(examples[leg]) ** 0.5 for leg in collected.legs)
-        move = self.schedule.plan_slow_step(100, fork) if lane else self.schedule.plan_step(100)
-        self.schedule.note_taken(move, await self.holders.apply(lane, collected, move))
-        self.twin.add_slow_step(gradient, 100, twins_fork) if lane else self.twin.step(gradient, 100)
-        return len(collected.legs)
+    async def step(self) -> int:
+        """Returns how many passes it had."""
+        examples, collected = await self._collect()
+        self._reference.load(unflatten(self.twin.parameters, self._upper))
+        passes = [examples[leg] for leg, _ in collected.passes]
+        gradient = sum(self._reference.one_pass(each)[1] * len(each) ** 0.5 for each in passes)
+        move = self.schedule.plan_step(100)
+        self.schedule.note_taken(move, await self.holders.apply(collected, move))
+        self.twin.step(gradient, 100)
+        return len(passes)
 
     async def error(self) -> float:
         """Of the weights' whole change, their lead, or the probes that an audit is given."""
@@ -83,7 +78,7 @@ class Cluster:
             await holders._tell_all(lambda _, own: Share(**holders.heading(), first=own.start, exact=True))
         return np.stack([decode_flat(parted(shared[layer])[1], exact=True) for layer in sorted(shared)])
 
-    async def _collect(self, lane: int, weights: int):
+    async def _collect(self):
         """Calls for passes until each device has its gradient."""
         bench, servers, sum_id = self.bench, self.servers, self.holders.heading()["number"]
         places = [servers[at % len(servers)] for at in range(DEVICES)]
@@ -106,14 +101,14 @@ class Cluster:
             while len(counted) < DEVICES:
                 for trip in (each for each in trips if each.done()):
                     trip.result()
-                await self.holders.supply(lane, weights, passes)  # as an owner does, for a worker that it has missed
-                step = Step(**self.holders.heading(lane, weights), sum=sum_id, window_s=1, patience_s=120)
+                await self.holders.supply(passes)  # as an owner does, for a worker that it has missed
+                step = Step(**self.holders.heading(), sum=sum_id, window_s=1, patience_s=120)
                 for each in combined(await self._tree.gather(step, [*map(callee, servers)])).passes:
                     counted.add(each.leg)
                     passes[worker_of(server_of[each.leg])].append((each.leg, step.number))
                 await asyncio.sleep(0.02)
             await asyncio.gather(*map(asyncio.wrap_future, trips))
-        return examples, await self.holders.collect(lane, sum_id, passes)
+        return examples, await self.holders.collect(sum_id, passes)
 
     def _members(self):
         return [each.vitals.member for each in self.servers]

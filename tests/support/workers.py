@@ -1,7 +1,6 @@
 """A stand-in for a cluster's workers, which carries out a real owner's orders in plain numpy, and checks them."""
 
 import asyncio
-from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -23,8 +22,6 @@ from fleettune.wire.steps import (
     Callee,
     Collect,
     CountedPass,
-    Drop,
-    Fork,
     Found,
     Outcome,
     Read,
@@ -33,11 +30,6 @@ from fleettune.wire.steps import (
     Tally,
     mark_of,
 )
-
-
-class Applied(NamedTuple):
-    lane: int
-    legs: list[int]
 
 
 class PlainWorkers:
@@ -49,9 +41,10 @@ class PlainWorkers:
     def __init__(self, config: ModelConfig, count: int = 1, rank: int = 4) -> None:
         self.members = {f"s{at}": Member("split", f"s{at}", "", 1, worker=1 + at) for at in range(count)}
         self.failed_at: dict[str, float] = {}
-        self.applied: list[Applied] = []
+        self.applied: list[list[int]] = []
+        """For each step, the leg of each of its passes."""
         self.lineage, self._like = None, of_layers(initial_adapter(config, rank), range(1, config.layers))
-        self._layers, self._held = config.layers - 1, {}
+        self._layers = config.layers - 1
         self.codec, self.schedule = LayerCodec(config, 1, rank), Schedule(config, 0)
 
     def new_stepper(self, state: State, cluster: str = "c1", number: int = 1, roster=None) -> Stepper:
@@ -62,11 +55,6 @@ class PlainWorkers:
     @property
     def reached(self) -> Workers:
         return Workers(self, self)
-
-    @property
-    def lanes(self) -> set[int]:
-        """Those whose weights they hold."""
-        return {*self._held}
 
     def alive(self) -> list[Member]:
         return [*self.members.values()]
@@ -91,37 +79,30 @@ class PlainWorkers:
         match order:
             case Found():
                 outcome.probes = self._found(order)
-            case Fork():
-                assert order.weights == self._held[0][0]
-                self._held[order.lane] = order.weights, self.optimizer.copy()
-                self._collected.pop(order.lane, None)
-            case Drop():
-                del self._held[order.lane]
             case Share():
-                assert order.weights == self._held[order.lane][0]
-                self._copies |= {(each.name, order.lane): order.weights for each in callees}
+                assert order.weights == self._weights
+                self._copies |= {each.name: order.weights for each in callees}
             case Collect():
                 for each in callees:
-                    if (own := self._sums.pop((each.name, order.sum, self._held[order.lane][0]), set())).issubset(
-                        each.passes
-                    ):
+                    own = self._sums.get((each.name, order.sum, self._weights), set())
+                    if own.issubset(each.passes):
                         outcome.summed += own
-                self._collected[order.lane], outcome.has_gradient = {order.number: outcome.summed}, True
+                self._collected, outcome.has_gradient = {order.number: outcome.summed}, True
             case Apply():
                 outcome.probe = self._apply(order)
                 outcome.tallies = [Tally(len(order.passes), sum(map(mark_of, order.passes)), 0, 0)] * self._layers
             case Read():
-                assert order.weights == self._held[0][0]
+                assert order.weights == self._weights
                 outcome.stored, *outcome.probes = self.codec.store(*[*self._by_layer()][order.layer])
-        self._copies |= {(callees[0].name, lane): weights for lane, (weights, _) in self._held.items()}
+        self._copies[callees[0].name] = self._weights
         return outcome
 
     def _step(self, step: Step, callee: Callee) -> Outcome:
-        assert self._copies[callee.name, step.lane] == step.weights == self._held[step.lane][0]
+        assert self._copies[callee.name] == step.weights == self._weights
         outcome = self.take_passes(step, callee)
         outcome.done = [self.members[callee.name].worker]
         outcome.passes = [replace(each, worker=outcome.done[0]) for each in outcome.passes]
-        taken = {(each.leg, step.number) for each in outcome.passes if self.has_weight(each.leg)}
+        taken = {(each.leg, step.number + each.turn) for each in outcome.passes if self.has_weight(each.leg)}
         self._sums.setdefault((callee.name, step.sum, step.weights), set()).update(taken)
         return outcome
 
@@ -132,15 +113,15 @@ class PlainWorkers:
         self.parameters, self.lead = flatten(self._like), flatten(self._like)
         if order.lineage != self.lineage:
             self.lineage, self.optimizer = order.lineage, Muon(self._like)
-        self._momentum, self._held = np.zeros_like(self.lead), {0: (order.weights, self.optimizer)}
+        self._momentum, self._weights = np.zeros_like(self.lead), order.weights
         self._copies, self._sums, self._collected = {}, {}, {}
         return [self.codec.load(layer, order.layers[layer], *arrays) for layer, *arrays in self._by_layer()]
 
     def _apply(self, order: Apply) -> list[float]:
-        assert order.weights == self._held[0][0] and order.move.is_slow == bool(order.lane)
-        assert order.passes == sorted(self._collected.pop(order.lane)[order.collected])
-        self.applied.append(Applied(order.lane, [leg for leg, _ in order.passes]))
-        self.change = order.move.change(self.gradient(), self._held[order.lane][1], self._momentum)
+        assert order.weights == self._weights
+        assert order.passes == sorted(self._collected.pop(order.collected))
+        self.applied.append([leg for leg, _ in order.passes])
+        self.change = order.move.change(self.gradient(), self.optimizer, self._momentum)
         order.move.apply(self.change, self.parameters, self.lead)
-        self._held[0] = order.weights + 1, self.optimizer
+        self._weights = order.weights + 1
         return flat_probe(self.change).tolist()

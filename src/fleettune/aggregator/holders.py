@@ -5,7 +5,6 @@ the cluster begins again from its last version.
 """
 
 import asyncio
-import itertools
 import math
 import time
 import zlib
@@ -21,20 +20,7 @@ from fleettune.model.codec import Codec
 from fleettune.model.replica import Move
 from fleettune.model.stored_layer import LayerCodec, Probes, StoredLayer
 from fleettune.store.presence import Member
-from fleettune.wire.steps import (
-    AnyOrder,
-    Apply,
-    Callee,
-    Collect,
-    Drop,
-    Fork,
-    Found,
-    Outcome,
-    PassKey,
-    Read,
-    Share,
-    Tally,
-)
+from fleettune.wire.steps import AnyOrder, Apply, Callee, Collect, Found, Outcome, PassKey, Read, Share, Tally
 
 LEAST_SHARD_BYTES = 4 << 20
 """A smaller shard saves less time than its calls take."""
@@ -62,10 +48,6 @@ class Collected(NamedTuple):
     """Each is in every holder's sum once, and no sum has any other."""
     has_gradient: bool
 
-    @property
-    def legs(self) -> set[int]:
-        return {leg for leg, _ in self.passes}
-
 
 class Holders:
     def __init__(self, start: Start, workers: Workers, *, cluster: str, number: int, lineage: int) -> None:
@@ -76,14 +58,13 @@ class Holders:
         """Of the layers as they were founded, or last read. None until there are holders."""
         self._start, self._workers = start, workers
         self._cluster, self._number, self._lineage = cluster, number, lineage
-        self._orders = itertools.count(1)
+        self._next_order = 1
         self._layers: dict[int, range] = {}
         self._last_heard: dict[int, list[Member]] = {}
         """The server that last answered, and then all that its worker had. Both are by each holder's boot."""
-        self._supplied: dict[int, set[int]] = defaultdict(set)
-        """For each lane, the workers that are known to have its weights."""
+        self._supplied: set[int] = set()
+        """The workers that are known to have the weights."""
         self._tallies = np.zeros((len(start.layers), len(Tally._fields)), np.int64)
-        self._founding = asyncio.Lock()
 
     @property
     def are_leaving(self) -> bool:
@@ -92,49 +73,41 @@ class Holders:
         staying = {each.worker for each in alive if not each.draining} - {0} - self._workers.left_out
         return bool(staying and self._layers.keys() & {each.worker for each in alive} - staying)
 
-    def heading(self, lane: int = 0, weights: int | None = None) -> dict[str, Any]:
-        """The fields that every order has."""
-        own = {"cluster": self._cluster, "replica": self._number, "number": next(self._orders)}
-        return own | {"lane": lane, "weights": self.weights if weights is None else weights}
+    def heading(self, turns: int = 1) -> dict[str, Any]:
+        """Returns the fields that every order has. The order gets a number for each of its turns."""
+        number, self._next_order = self._next_order, self._next_order + turns
+        return {"cluster": self._cluster, "replica": self._number, "number": number, "weights": self.weights}
 
-    async def supply(self, lane: int, weights: int, workers: Collection[int]) -> None:
-        """Gives the lane's weights to those of these workers that lack them. The first call chooses the holders."""
-        if workers:
-            await self._found_once()
-        if self._layers and (lacking := set(workers) - self._supplied[lane] - {0}):
-            heading = self.heading(lane, weights)
+    async def supply(self, workers: Collection[int]) -> None:
+        """Gives the weights to those of these workers that lack them. The first call chooses the holders."""
+        if workers and not self._layers:
+            await self._found()
+        if self._layers and (lacking := set(workers) - self._supplied - {0}):
+            heading = self.heading()
             others: Passes = {worker: [] for worker in lacking}
             outcomes = await self._tell_all(
                 lambda _, own: Share(**heading, first=own.start, exact=bool(self.is_exact)), others
             )
-            self._supplied[lane] |= lacking.intersection(*(each.done for each in outcomes))
+            self._supplied |= lacking.intersection(*(each.done for each in outcomes))
 
-    def doubt(self, lane: int, workers: Collection[int]) -> None:
+    def doubt(self, workers: Collection[int]) -> None:
         """These took no part in a step, so they may lack its weights."""
-        self._supplied[lane].difference_update(workers)
+        self._supplied.difference_update(workers)
 
-    async def fork(self, lane: int) -> None:
-        await self._found_once()
-        await self._tell_all(lambda *_: Fork(**self.heading(lane)))
-        self._note_changed(lane)
-
-    async def drop(self, lane: int) -> None:
-        order = Drop(**self.heading(lane))
-        await self._tell_all(lambda *_: order, {each.worker: [] for each in self._workers.roster.alive()})
-
-    async def collect(self, lane: int, sum_id: int, passes: Passes) -> Collected:
-        """Passes that are not in every holder's sum once are left out, and the holders collect again.
+    async def collect(self, sum_id: int, passes: Passes) -> Collected:
+        """Passes that are not in every holder's sum once are left out with their legs' later ones, and the holders
+        collect again.
 
         Each try names fewer passes than the last. With none left, the step is to be taken anew.
         """
         while named := {key for own in passes.values() for key in own}:
-            heading = self.heading(lane) | {"sum": sum_id}
+            heading = self.heading() | {"sum": sum_id}
 
             def order(holder: int, own: range, heading: dict[str, Any] = heading) -> Collect:
                 return Collect(**heading, holder=holder, first=own.start, stop=own.stop)
 
             outcomes = await self._tell_all(order, passes)
-            sound = named.intersection(*(_once_in(each.summed) for each in outcomes))
+            sound = _before_any_gap(named, named.intersection(*(_once_in(each.summed) for each in outcomes)))
             if all(len(each.summed) == len(sound) for each in outcomes):
                 return Collected(heading["number"], sorted(sound), outcomes[0].has_gradient)
             if sound == named:  # a sum has a pass that was not asked for
@@ -142,13 +115,13 @@ class Holders:
             passes = {worker: kept for worker, own in passes.items() if (kept := [x for x in own if x in sound])}
         return Collected(0, [], has_gradient=False)
 
-    async def apply(self, lane: int, collected: Collected, move: Move) -> np.ndarray:
+    async def apply(self, collected: Collected, move: Move) -> np.ndarray:
         """Returns the flat probe of the change."""
-        order = Apply(**self.heading(lane), collected=collected.number, passes=collected.passes, move=move)
+        order = Apply(**self.heading(), collected=collected.number, passes=collected.passes, move=move)
         outcomes = await self._tell_all(lambda *_: order)
         self.weights += 1
         self._tallies += [layer for each in outcomes for layer in each.tallies]
-        self._note_changed(0)
+        self._note_changed()
         return np.sum([each.probe for each in outcomes], axis=0)
 
     def take_tallies(self) -> list[Tally]:
@@ -161,11 +134,6 @@ class Holders:
         outcomes = await self._tell_all(lambda _, own: Read(**self.heading(), layer=own.start), parts=parts)
         self.probes = Probes.total([layer for each in outcomes for layer in each.probes])
         return [each.stored for each in outcomes]
-
-    async def _found_once(self) -> None:
-        async with self._founding:
-            if not self._layers:
-                await self._found()
 
     async def _found(self) -> None:
         """The largest workers are preferred, and each cluster prefers others among equals."""
@@ -190,10 +158,10 @@ class Holders:
                 self._start = Start(codec, [])
         except ReplicaLost:  # nothing is, yet
             self._layers = {}
-        self._note_changed(0)
+        self._note_changed()
 
-    def _note_changed(self, lane: int) -> None:
-        self._supplied[lane] = set(self._layers) if len(self._layers) == 1 else set()
+    def _note_changed(self) -> None:
+        self._supplied = set(self._layers) if len(self._layers) == 1 else set()
 
     async def _tell_all(
         self, order: Callable[[int, range], AnyOrder], others: Passes = NONE, parts: Sequence[tuple[int, range]] = ()
@@ -244,3 +212,9 @@ class Holders:
 
 def _once_in(summed: list[PassKey]) -> list[PassKey]:
     return [key for key, count in Counter(summed).items() if count == 1]
+
+
+def _before_any_gap(named: set[PassKey], found: set[PassKey]) -> set[PassKey]:
+    """A leg's stored passes must be its first, so none counts that follows a lost one."""
+    first_lost = dict(sorted(named - found, reverse=True))
+    return {(leg, turn) for leg, turn in found if turn < first_lost.get(leg, math.inf)}

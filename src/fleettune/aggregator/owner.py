@@ -194,12 +194,12 @@ class Owner:
 
     def _is_due(self, draft: Draft, is_moving: bool = False) -> bool:
         now, stepper = time.monotonic(), draft.stepper
-        if not (stepper.unstored_legs or draft.weights):
+        if not (stepper.unstored.passes or draft.weights):
             return False
         if is_moving or not draft.inherited.isdisjoint(draft.weights):
             return True
-        waiting, steps = stepper.count_waiting(self._waiting), stepper.unstored_steps
-        return self._cadence.is_due(now, stepped=stepper.unstored_legs, waiting=waiting, steps=steps)
+        waiting, steps = stepper.count_waiting(self._waiting), len(stepper.unstored.turns)
+        return self._cadence.is_due(now, stepped=len(stepper.unstored.passes), waiting=waiting, steps=steps)
 
     async def _stack_pending(self, draft: Draft) -> bool:
         """Returns whether it has got through them all."""

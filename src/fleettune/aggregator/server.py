@@ -118,7 +118,7 @@ async def _own_clusters(
 
     def settle(legs: Unfinished) -> int | None:
         owner, _ = owning.get((legs.cluster, legs.term), (None, None))
-        is_settled = owner and owner.stepper and owner.stepper.settle(legs.device, legs.through)
+        is_settled = owner and owner.stepper and owner.stepper.legs.settle(legs.device, legs.through)
         return ledger.state.sequence if is_settled else None
 
     async with asyncio.TaskGroup() as tasks:

@@ -108,13 +108,14 @@ class Workers:
     async def probe(self) -> None:
         """What has failed is sent no devices, so no step would find out that it is back.
 
+        A link is tried from its first failure on, so that steps need not wait out all that it takes to call it broken.
         A link counts only while both its ends answer this aggregator. Otherwise the fault is that end's.
         """
         since = time.monotonic() - SHUNNED_S
         self._failing = {link: each for link, each in self._failing.items() if each.last_at > since}
-        own = self.broken_links()
-        links = {*own, *(link for peer in self.aggregators.alive() for link in peer.broken_links)}
-        ends = {end for link in links for end in link}
+        own = sorted(self._failing)
+        links = {*self.broken_links(), *(link for peer in self.aggregators.alive() for link in peer.broken_links)}
+        ends = {end for link in (*own, *links) for end in link}
         doubted = [each for each in self.roster.alive() if each.name in self.tree.failed_at or each.worker in ends]
         replies = await asyncio.gather(*(self.tree.probe(each.name, each.peer_address) for each in doubted))
         able = {

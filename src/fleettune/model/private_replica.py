@@ -24,7 +24,7 @@ class PrivateSchedule(Schedule):
         super().__init__(config, tokens_so_far, rate)
         self.deviation = deviation
 
-    def _plan(self, length: float, tokens: float, is_slow: bool) -> Move:
-        move = super()._plan(length, tokens, is_slow)
+    def _plan(self, length: float, tokens: float) -> Move:
+        move = super()._plan(length, tokens)
         rate = self._base_rate / math.hypot(self.deviation / NOISE_RATE, self._usual_tokens / STEP_RATE)
         return move._replace(length=rate * (self._recent_tokens / self.tokens) ** AGE_POWER, noise=self.deviation)

@@ -26,7 +26,6 @@ RECENCY_LATELY, RECENCY_EVER = 3, 6
 """The mean forgets at these multiples of a step's share of the recent tokens, and of all tokens so far."""
 LEAST_SHARE = 0.25
 """Of any step, at least so much enters the mean at once."""
-SLOW_WEIGHT = 0.5
 
 
 class Checkpoint(NamedTuple):
@@ -35,7 +34,7 @@ class Checkpoint(NamedTuple):
     recent_tokens: float
     """This night's, and a fading share of earlier ones'."""
     usual_tokens: float
-    """The size of the step that the quick lane's average token was in. A run of small steps hardly moves it."""
+    """The size of the step that the average token was in. A run of small steps hardly moves it."""
     earlier_tokens: float = 0.0
     """The recent tokens as this night began."""
 
@@ -47,20 +46,16 @@ class Move(NamedTuple):
     at_once: float
     """The share of the change that enters the mean now."""
     forgetting: float
-    is_slow: bool
-    """A slow lane's step has no momentum, and teaches the optimizer nothing."""
     noise: float = 0.0
     """If it is set, the sum may reach the weights only through `with_noise`, whose state replaces the momentum."""
 
     def change(self, gradient: Floats, optimizer: Muon, momentum: Floats) -> Floats:
         if self.noise:
             return -self.length * with_noise(gradient, self.noise, momentum)
-        if not self.is_slow:
-            optimizer.observe(gradient)
-            momentum *= MOMENTUM
-            momentum += gradient
-            gradient = gradient + MOMENTUM * momentum
-        change = optimizer.direction(gradient)
+        optimizer.observe(gradient)
+        momentum *= MOMENTUM
+        momentum += gradient
+        change = optimizer.direction(gradient + MOMENTUM * momentum)
         change *= -self.length * min(1.0, max(optimizer.steps, 1) / WARM_STEPS)
         return change
 
@@ -100,25 +95,17 @@ class Schedule:
         self._recent_tokens = self._earlier_tokens = self._recent_tokens / 2
 
     def plan_step(self, tokens: float, discounted: float = 0.0) -> Move:
-        """Counts a step of the usual lane, which must then be taken.
+        """Counts a step, which must then be taken.
 
         `discounted` tokens were rehearsed in it, and add no length, for want of allowance. The mean takes in as much of
         such a step as of a whole one, or a latecomer's lesson would stay in the lead.
         """
         share = tokens / (self._recent_tokens - self._earlier_tokens + tokens)
         self._usual_tokens += share * (max(tokens, 1.0) - self._usual_tokens)
-        move = self._plan(self._length(tokens), tokens, is_slow=False)
+        move = self._plan(self._length(tokens), tokens)
         times = max(1.0, min(tokens + discounted, self._usual_tokens) / tokens)
         at_once = max(move.at_once, min(times * LEAST_SHARE, 1.0))
         return move._replace(at_once=at_once, forgetting=times * move.forgetting)
-
-    def plan_slow_step(self, tokens: float, slow: "Schedule") -> Move:
-        """Likewise for a slow lane. `slow` is a copy of this schedule from when that lane's weights were forked."""
-        if slow._recent_tokens == slow._earlier_tokens:
-            slow._usual_tokens = max(tokens, 1.0)
-        if self._recent_tokens == self._earlier_tokens:
-            self._usual_tokens = slow._usual_tokens
-        return self._plan(SLOW_WEIGHT * slow._length(tokens), tokens, is_slow=True)
 
     def note_taken(self, move: Move, probe: np.ndarray) -> None:
         """`probe` is the flat probe of the step's change."""
@@ -135,11 +122,11 @@ class Schedule:
         size = tokens / self._usual_tokens
         return self._rate_after(self.tokens + tokens) * self._usual_tokens * min(size, math.sqrt(size))
 
-    def _plan(self, length: float, tokens: float, is_slow: bool) -> Move:
+    def _plan(self, length: float, tokens: float) -> Move:
         """Nearly all of a change enters the mean at once, while that is still mostly earlier nights'."""
         self.tokens += tokens
         self._recent_tokens += tokens
         at_once = max(LEAST_SHARE, (self._earlier_tokens / self._recent_tokens) ** RECENCY_LATELY)
         counted = tokens * min(tokens / self._usual_tokens, 1.0)
         forgetting = counted * (RECENCY_LATELY / self._recent_tokens + RECENCY_EVER / self.tokens)
-        return Move(length=length, at_once=at_once, forgetting=forgetting, is_slow=is_slow)
+        return Move(length=length, at_once=at_once, forgetting=forgetting)

@@ -24,6 +24,8 @@ FEW_ONE_IN = 8
 """Up to this share of a step's devices are too few to be waited for long."""
 SLACK = 1.4
 """A gradient is waited for so many times as long as it is expected to take."""
+LEAST_PATIENCE_S = 2.0
+"""A slow pass is always waited for so long, which is enough for one that is fitted to its deadline."""
 MOST_PATIENCE_S = 600.0
 
 PassKey = tuple[int, int]
@@ -161,7 +163,9 @@ class Step(Order, kw_only=True):
 
     def patience_for(self, turnaround_s: float) -> float:
         """How long it waits for the gradient of a leg with that turnaround."""
-        return min(SLACK * max(turnaround_s, self.quick_s), self.patience_s)
+        if self.is_slow(turnaround_s):
+            return min(max(SLACK * turnaround_s, LEAST_PATIENCE_S), self.patience_s)
+        return min(SLACK * self.quick_s, self.patience_s)
 
 
 AnyOrder = Step | Found | Fork | Drop | Share | Collect | Apply | Read

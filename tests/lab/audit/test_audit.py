@@ -202,7 +202,6 @@ FAULTS = [
     (1, "does not go on from the weights", lambda s: change(line(s, lines.ReplicaUpdate).lead, after=[0.5])),
     (1, "less than its devices' updates are worth", step_as_if_for_one_token),
     (3, "to later weights than had produced it", overtake_a_step),
-    (3, "over 2048 steps old", lambda s: change(line(s, lines.ReplicaUpdate), slow_steps=[lines.SlowStep(0, 1, 2050)])),
     (1, "moved with no device's update", lambda s: change(merge(s).arithmetic, step=[1.0] * 64)),
     (1, "a later one had replaced", lambda s: change(line(s, lines.ReplicaUpdate, 1), replica=1)),
     (1, "names no step", lambda s: change(line(s, lines.ReplicaUpdate), legs=[])),

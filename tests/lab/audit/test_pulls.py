@@ -68,3 +68,14 @@ def test_a_roll_call_that_raises_the_allowance_is_a_breach(tmp_path, false, said
     script.lines = [replace(line, **false) if isinstance(line, lines.RollCall) else line for line in script.lines]
     [breach] = breaches(script, tmp_path)
     assert said in breach
+
+
+def test_an_old_releases_replica_that_had_slow_lanes_is_no_breach_of_quorums(tmp_path):
+    script = night(100, lost_legs=4)
+    for line in script.lines:
+        if isinstance(line, lines.ReplicaUpdate):
+            line.turns = [[turn] for each in line.legs for turn in each.steps]
+            line.slow_steps = [lines.SlowStep(line.turns[0][0], began_after=0, merged_after=1)]
+        if isinstance(line, lines.Leg):
+            line.quorum = 2
+    assert not breaches(script, tmp_path)

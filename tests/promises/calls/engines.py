@@ -36,7 +36,6 @@ class Taken(NamedTuple):
 class StoredStep(NamedTuple):
     name: str
     passes: tuple[str, ...]
-    is_slow: bool
 
 
 class Evidence:
@@ -107,11 +106,11 @@ def holds_its_passes(evidence: Evidence, step: StoredStep) -> bool:
 
 
 def has_one_set_of_weights(evidence: Evidence, step: StoredStep) -> bool:
-    """Whether its passes went there and back through one version of each layer: the one that moved, unless slow."""
+    """Whether its passes went there and back through one version of each layer: the one that moved."""
 
     def is_sound(taken: Taken) -> bool:
         used = [evidence.origins(layers[taken.layer]) for each in taken.passes for layers in each.at]
-        return bool(set.intersection(*used, *[{taken.before}] * (not step.is_slow)))
+        return bool(set.intersection(*used, {taken.before}))
 
     return _is_every_layer([*filter(is_sound, evidence.taken[step.passes])])
 
@@ -127,8 +126,7 @@ def _stored_steps(run: Run) -> Iterator[StoredStep]:
     replays = run.replays()
     for update in run.replica_updates() if run.has_a_witness else ():
         parts = [part for part in update["legs"] if part["leg"] not in replays]
-        slow = {each["step"] for each in update.get("slow_steps", [])}
         for turns in update.get("turns", []):
             keys = [(part["leg"], update["replica"], turn) for part in parts for turn in part["steps"] if turn in turns]
             passes = tuple(sorted(sent.get(key, f"no pass {key}") for key in keys))
-            yield StoredStep(f"step {turns} of {update['update']}", passes, is_slow=not slow.isdisjoint(turns))
+            yield StoredStep(f"step {turns} of {update['update']}", passes)

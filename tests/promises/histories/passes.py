@@ -8,7 +8,6 @@ from tests.promises.histories.safety import Breaches
 from tests.promises.record import Record
 
 MOST_UNSAVED_LEGS = 9
-MOST_AGE = 2048
 ALLOWANCE_TIMES, FEWEST_USUAL = 4, 100
 
 
@@ -42,10 +41,7 @@ def server_halves_first(record: Record) -> Breaches:
 
 
 def one_replica(record: Record) -> Breaches:
-    """V9. Lanes draw their steps' numbers from one counter, so a slow lane's may be stored after higher ones.
-
-    A replay's pass is stored at once, ahead of the others of its step, so it is counted apart.
-    """
+    """V9. A replay's pass is stored at once, ahead of the others of its step, so it is counted apart."""
     seen, apart = set[tuple](), {leg: leg for leg in record.replays()}
     latest, must_change = Counter[str](), set[str]()
     for line in record.ledger:
@@ -154,26 +150,18 @@ def allowances_never_rise(record: Record) -> Breaches:
 
 
 def steps_have_company(record: Record) -> Breaches:
-    """U21. A step may take several turns. One that is short of its quorum counts the slow steps that follow it.
-
-    What a slow step counts, no record shows. A replay is no company.
-    """
-    legs, replays, latest = record.by("leg", "leg"), record.replays(), {}
+    """U21. A step may take several turns. A replay is no company."""
+    legs, replays = record.by("leg", "leg"), record.replays()
     for update in record.replica_updates():
-        turns, slow = defaultdict(list), {each["step"] for each in update.get("slow_steps", [])}
+        turns = defaultdict(list)
         for part in update["legs"]:
             for turn in part["steps"] if part["leg"] not in replays else ():
                 turns[turn].append(legs.get(part["leg"], part))
         for step in update.get("turns", []):
-            its, replica = [leg for turn in step for leg in turns[turn]], (update["cluster"], update["replica"])
+            its = [leg for turn in step for leg in turns[turn]]
             devices, quorum = {leg["device"] for leg in its}, max((leg.get("quorum", 1) for leg in its), default=0)
-            name, company, needed = latest.get(replica, ("", set(), 0))
-            if slow.isdisjoint(step):
-                if len(company) < needed:
-                    yield f"{name} has {sorted(company)}, for a quorum of {needed}"
-                latest[replica] = f"step {step} of {update['update']}", devices, quorum
-            else:
-                company |= devices
+            if len(devices) < quorum:
+                yield f"step {step} of {update['update']} has {sorted(devices)}, for a quorum of {quorum}"
 
 
 def stamps(record: Record) -> Breaches:
@@ -212,20 +200,12 @@ def gradients_meet_their_weights(record: Record) -> Breaches:
             yield f"a gradient of leg {line['leg']} was added to other weights than had produced it"
 
 
-def slow_steps_have_their_own_replicas(record: Record) -> Breaches:
-    """G7: steps are numbered as they begin, so one that is stored after a higher one had been overtaken.
-
-    A replay's passes step nothing, and are stored at once.
-    """
-    latest, replays = Counter[tuple[str, int]](), record.replays()
+def no_step_is_overtaken(record: Record) -> Breaches:
+    """G7: turns are numbered as they begin, so a step that has one below an earlier step's met earlier weights."""
+    latest = Counter[tuple[str, int]]()
     for line in record.replica_updates():
-        ages = {each["step"]: each["merged_after"] - each["began_after"] for each in line.get("slow_steps", [])}
-        quick, key = (
-            {step for part in line["legs"] if part["leg"] not in replays for step in part["steps"]} - {*ages},
-            (line["cluster"], line["replica"]),
-        )
-        if any(step < latest[key] for step in quick):
-            yield f"{line['update']} steps on a gradient of earlier weights"
-        if not all(0 <= age <= MOST_AGE for age in ages.values()):
-            yield f"{line['update']} merges a slow replica that is too old"
-        latest[key] = max([latest[key], *quick])
+        key = line["cluster"], line["replica"]
+        for turns in line.get("turns", []):
+            if min(turns) <= latest[key]:
+                yield f"{line['update']} steps on a gradient of earlier weights"
+            latest[key] = max(latest[key], *turns)

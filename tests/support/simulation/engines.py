@@ -104,10 +104,10 @@ class ListingEngines:
         return pickle.dumps([*itertools.chain(*parts)])
 
     def step(self, weights, shard, gradient, move, made_at):
-        """A pass of the usual lane that was predicted at other weights goes in under another name."""
+        """A pass that was predicted at other weights goes in under another name."""
         before = self._blocks[shard.values][row := gradient.layer - shard.first]
         summed = pickle.loads(self.encode_gradient(weights.form, gradient))
-        names = [name if move.is_slow or ages == {len(before)} else b"stale:" + name for name, ages in summed]
+        names = [name if ages == {len(before)} else b"stale:" + name for name, ages in summed]
         self._blocks[shard.spare][row] = before + names
         self._blocks[weights.block][gradient.layer] = len(before + names)
         return PROBE, Tally(len(names), 0, 0, 0)

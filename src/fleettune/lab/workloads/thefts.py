@@ -9,7 +9,7 @@ class Theft(NamedTuple):
     pads: bool = False
     """Whether it has every position scored, so that its passes seem to hold many tokens."""
     delay_s: float = 0.0
-    """Its wait before each gradient. That gets it a slow lane, where no honest gradient may be beside its own."""
+    """Its wait before each gradient. It is then called slow, and may still be at work when the others have finished."""
     lurks: float = 0.0
     """It begins when the honest devices have trained this share of their examples."""
     on_time: int = 0

@@ -169,8 +169,9 @@ class ReplicaUpdate(Line, tag="update"):
     probe: bytes
     lead: Lead | None = None
     slow_steps: list[SlowStep] = []
+    """Only releases before 0.4.0 have any."""
     turns: list[list[int]] = []
-    """For each step in order, the calls of its workers that gave it passes. Legs and slow steps name those calls."""
+    """For each step in order, the turns in which it took passes. Legs name those turns."""
     tallies: list[tuple[int, int, int, int]] = []
     """The engines' own account of these steps, as in `wire.steps.Tally`. Layers that agree share one."""
     idle_turns: list[int] = []

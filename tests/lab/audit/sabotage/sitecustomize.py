@@ -149,9 +149,9 @@ def take_a_counted_pass_again():
 
     @wraps(Stepper, "_callees_of")
     def _(sound, stepper, legs):
-        for number, each in legs.items():
-            if each.counted == 2 and number not in fooled:
-                fooled.add(number)
+        for each in (legs := [*legs]):
+            if each.counted == 2 and each.leg.number not in fooled:
+                fooled.add(each.leg.number)
                 each.counted -= 1
         return sound(stepper, legs)
 
@@ -204,10 +204,10 @@ def keep_a_sum_with_an_unheard_pass():
     from fleettune.aggregator.stepper import Stepper
 
     @wraps(Stepper, "_collect")
-    async def _(sound, stepper, lane):
-        if (collected := await sound(stepper, lane)) and lane.gathered.passes[1:] and not hasattr(stepper, "is_deaf"):
+    async def _(sound, stepper):
+        if (collected := await sound(stepper)) and stepper._open.passes[1:] and not hasattr(stepper, "is_deaf"):
             stepper.is_deaf = True
-            lane.gathered.drop(but=sorted(collected.legs)[1:])
+            stepper._open.drop(but=collected.passes[:-1])
         return collected
 
 

@@ -1,10 +1,12 @@
 """Promise 3: a leg's ticket, its device's gradients, its server's log and the ledger must tell one story."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
-from fleettune.lab.audit.promises import slow_replicas, tallies
+from fleettune.lab.audit.promises import tallies
 from fleettune.lab.runs.history import Event
+from fleettune.ops.transcript import lines
 
 PROMISE = "Gradients apply only to the version that produced them, and stale activations are refused."
 
@@ -23,7 +25,7 @@ def check_run(evidence: Evidence) -> Findings:
         elif all(account.steps < update.steps for account in accounts):
             yield Breach(f"{update.update} was saved with more steps than its server took", [update, *accounts])
     yield Checked("legs in servers' logs", len(evidence.server_legs))
-    yield from slow_replicas.check_run(evidence)
+    yield from _check_order_of_steps(evidence)
     yield from tallies.check_weights_met(evidence)
 
 
@@ -56,6 +58,23 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
             yield Breach("an old step's activations were sent again, and accepted", [event])
     yield Checked("gradients", sum(event.steps for event in trained.values()))
     yield Checked("stale activations sent on purpose", sum(event.answer != "unanswered" for event in replays))
+
+
+def _check_order_of_steps(evidence: Evidence) -> Findings:
+    """Turns are numbered as they begin, so one that is stored after a higher one had met earlier weights."""
+    latest: dict[tuple[str, int], int] = {}
+    seen: dict[tuple[str, int], set[int]] = defaultdict(set)  # a turn that is named twice breaks promise 1
+    replays = {number for number, leg in evidence.legs.items() if leg.is_replay}  # their passes move no weights
+    for update in evidence.ledger.of(lines.ReplicaUpdate):
+        key = update.cluster, update.replica
+        turns = {turn for leg in update.legs if leg.leg not in replays or leg.pull for turn in leg.steps} - seen[key]
+        seen[key] |= turns
+        if update.slow_steps:
+            yield Unchecked("steps from before release 0.4.0 that slow devices took on a copy of the weights")
+            turns -= {each.step for each in update.slow_steps}
+        if turns and min(turns) < latest.get(key, -1):
+            yield Breach(f"{update.update} applies a gradient to later weights than had produced it", [update])
+        latest[key] = max([latest.get(key, -1), *turns])
 
 
 def _are_in_turn(event: Event, leg: int, version: int) -> bool:

@@ -1,0 +1,39 @@
+"""Decides how large a step may be.
+
+Coordinators size a small cluster's passes so that one of each leg makes a useful step. A large cluster has more to
+offer than that, so its steps close at a quota, which keeps them even. journal/one-lane.md has the figures.
+"""
+
+import math
+import sys
+from typing import NamedTuple
+
+from fleettune.model.recipe import PASSES_A_STEP
+from fleettune.wire.steps import Callee
+
+ROOTS = 2.0
+"""The quota, in roots of the night's examples. Larger steps keep engines busier, and fewer steps learn less."""
+MOST_TOKENS = 1_000_000
+MOST_TURNS = 4
+
+
+class Size(NamedTuple):
+    quota: int = sys.maxsize
+    """The examples at which the step closes."""
+    turns: int = 1
+    """The most passes of one leg."""
+
+
+def size_of_step(legs: int, has_rehearsal: bool, night_examples: float, example_tokens: float) -> Size:
+    """Beside rehearsal each leg has one pass, since latecomers are to get a fixed share of a step."""
+    if legs <= PASSES_A_STEP or has_rehearsal:
+        return Size()
+    quota = min(ROOTS * math.sqrt(night_examples), MOST_TOKENS / example_tokens)
+    return Size(quota=max(int(quota), PASSES_A_STEP), turns=MOST_TURNS)
+
+
+def share_out(quota: int, callees: list[Callee]) -> None:
+    """Gives each split server its part of the quota. That goes by its legs, of which a stronger one asks for more."""
+    legs = sum(len(each.legs) for each in callees)
+    for each in callees:
+        each.quota = max(quota * len(each.legs) // legs, 1)
