@@ -765,7 +765,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1846 | [`leave-out` trained the old answers of a twin into which the changed task was retired](1846-leave-out-trained-the-heirs-old-answers.md) | mended |
 | 1847 | [The runbook's cure for a full disk freed too little](1847-the-cure-for-a-full-disk-freed-too-little.md) | mended |
 | 1848 | [Small faults on a full or damaged disk](1848-small-faults-on-a-full-or-damaged-disk.md) | mended |
-| 1849 | [A slow device that falls silent holds its lane for one step](1849-a-silent-slow-device-holds-its-lane.md) | open |
+| 1849 | [A slow device that falls silent holds its lane for one step](1849-a-silent-slow-device-holds-its-lane.md) | a limit |
 | 1870 | [A stored centre's noise has its own task refused](1870-a-stored-centres-noise-refuses-its-own-task.md) | open |
 | 1890 | [An emulated device paid for an import out of its allowance](1890-an-emulated-device-paid-for-an-import-out-of-its-allowance.md) | mended |
 | 1900 | [Honest repeats fitted the ends of deleted files](1900-honest-repeats-fitted-the-ends-of-deleted-files.md) | mended |
@@ -806,7 +806,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2120 | [An undeclared labelling task passes for a declared one](2120-an-undeclared-labelling-task-passes-for-a-declared-one.md) | open |
 | 2140 | [A depot's device with no name of its own trains its files again](2140-a-depots-device-with-no-name-trains-its-files-again.md) | mended |
 | 2150 | [Lines that differ only in their feedback are taken for equal](2150-lines-that-differ-only-in-feedback-are-equal.md) | mended |
-| 2170 | [Slow devices' own labels are learnt poorly in a large cluster](2170-slow-devices-own-labels-are-learnt-poorly.md) | open |
+| 2170 | [Slow devices' own labels are learnt poorly in a large cluster](2170-slow-devices-own-labels-are-learnt-poorly.md) | mended |
 | 2260 | [A copy that was read beside a longer one was trained twice](2260-a-copy-beside-a-longer-one-was-trained-twice.md) | mended |
 | 2171 | [One early caller fixed a first night's allowance](2171-one-early-caller-fixed-the-allowance.md) | mended, with a limit |
 | 2172 | [The emulator waited three minutes for slow devices' downloads](2172-the-emulator-waited-for-slow-downloads.md) | mended |
