@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from fleettune.device.joining import MayBeWiped
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from fleettune.wire.identity import Credentials
@@ -33,7 +34,7 @@ def test_a_machine_that_keeps_only_its_examples_finds_its_name_with_them(tmp_pat
     data.mkdir()
     with running_site(tmp_path) as site:
         depot = site.run("enroll", "north", "--depot", 9)
-        site.start("van", "device", "--join", depot, "--data", data, "--state", state, "--name", "SN-1")
+        site.start("van", "device", "--join", depot, "--data", data, "--state", state)
         until(lambda: "Waiting for a round" in site.log("van"))
         site.processes["van"].terminate()
         site.processes["van"].wait()
@@ -44,30 +45,33 @@ def test_a_machine_that_keeps_only_its_examples_finds_its_name_with_them(tmp_pat
 
 
 def test_a_depots_device_with_no_serial_is_refused_before_it_could_train_its_files_under_a_second_name(tmp_path):
-    state = tmp_path / "machine/state"
+    state, card = tmp_path / "machine/state", tmp_path / "card"
+
+    def night(token: str, folder=state, data=card, **options) -> str:
+        site.write(f"{data.name}/day.jsonl", 8)
+        with Trainer(folder, token, **options) as trainer:
+            site.run("open")
+            trainer.train_nightly(data, nights=1)
+        return trainer.name
+
     with running_site(tmp_path, "coordinator.held_back=0") as site:
         depot = site.run("enroll", "north", "--depot", 2)
-        site.write("card/day.jsonl", 12)
-        assert "needs `--name SERIAL`" in site.run("device", "--join", depot, "--data", "card", "--nights", 1, code=1)
-        assert not (tmp_path / "card/.fleettune").exists()
-        with Trainer(state, depot) as trainer:
-            with pytest.raises(UserError, match="fleettune enroll north-DIGITS"):
-                trainer.train_nightly(tmp_path / "card", nights=1)
-            with pytest.raises(UserError, match="needs `--name SERIAL`"):
-                trainer.train("day", sums(12))
-        site.run("open")
-        with Trainer(state, depot, name="SN-1") as trainer:
-            trainer.train_nightly(tmp_path / "card", nights=1)
+        name = night(depot)
+        shutil.rmtree(state.parent)
+        refusal = site.run("device", "--join", depot, "--data", card, "--state", state, "--nights", 1, code=1)
+        assert "fleettune enroll north-DIGITS" in refusal
         until(lambda: not site.json("status")["open"])
-        for is_wiped in False, True:  # one that knows its name, or is told it, goes on without a serial
-            if is_wiped:
-                shutil.rmtree(state.parent)
-            site.write("card/day.jsonl", 4)
-            site.run("open")
-            with Trainer(state, site.run("enroll", trainer.name) if is_wiped else depot) as again:
-                again.train_nightly(tmp_path / "card", nights=1)
-            until(lambda: not site.json("status")["open"])
-        assert site.json("status", "--device", trainer.name)["examples_saved"] == 20
+        assert night(site.run("enroll", name)) == name
+        assert site.json("status", "--device", name)["examples_saved"] == 16
+        until(lambda: not site.json("status")["open"])
+
+        with Trainer(other := tmp_path / "other", depot) as trainer:  # the refusal has used up nothing of the token
+            with pytest.raises(MayBeWiped):
+                trainer.train_nightly(card, nights=1)
+            with pytest.raises(MayBeWiped):
+                trainer.train("day", sums(12))
+        assert night(depot, other, tmp_path / "other card", name="SN-2") == trainer.name
+        assert site.json("status", "--device", trainer.name)["examples_saved"] == 8
 
 
 def test_a_machine_that_loses_every_note_trains_nothing_twice_if_it_gives_its_serial(tmp_path):

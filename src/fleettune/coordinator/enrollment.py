@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_der_public_key
 
 from fleettune.ledger.enrollment import EXPIRED, NEEDS_A_NEW_KEY, why_not_join
-from fleettune.ledger.folder_terms import name_with_serial
+from fleettune.ledger.folder_terms import has_trained_with_no_serial, name_with_serial
 from fleettune.ledger.records import Join
 from fleettune.ledger.rules import Rejected
 from fleettune.ledger.state import Invitation, State
@@ -50,7 +50,7 @@ class EnrollmentService:
                 raise TryAgain("the token has expired by this coordinator's clock, and not by this device's")
             raise Refused(Reason.BAD_TOKEN, EXPIRED)
         serial, key = serial_digest(invitation.name, request.serial), _public_key(request.public_key)
-        if serial and invitation.is_depot:
+        if invitation.is_depot:
             await self._ledger.up_to_date()  # or it would give a second name to a device that has just been wiped
         name = _name_for(state, invitation, key_digest, serial)
         if invitation.is_depot and name == request.leaves:
@@ -62,10 +62,14 @@ class EnrollmentService:
         for former in *request.names, *filter(state.devices.__contains__, request.names_under_other_keys):
             if former != name:
                 raise Refused(Reason.HAS_A_NAME, former)
+        is_a_stranger = not (serial or name in request.names or name in request.names_under_other_keys)
+        may_be_wiped = invitation.is_depot and is_a_stranger and has_trained_with_no_serial(state, invitation.name)
+        if may_be_wiped and request.has_files:
+            return pb.JoinReply(may_be_wiped=True)
         if key_digest not in invitation.used_by:
             await self._record(record)
         certificate = self._signer.certify("device", name, key)
-        return pb.JoinReply(name=name, certificate=certificate, devices_ca=self._signer.pem)
+        return pb.JoinReply(name=name, certificate=certificate, devices_ca=self._signer.pem, may_be_wiped=may_be_wiped)
 
     def _has_ended_by_the_calendar(self, invitation: Invitation) -> bool:
         """The ledger's clock misses outages and sleep. Only if it can have missed none does it overrule the date."""

@@ -87,7 +87,7 @@ _queue_mb_option = click.option(
     default="",
     metavar="SERIAL",
     help="This machine's own, such as its serial number. With a depot's token, a wiped machine gets its former name "
-    "back by it, and a clone gets a new one. A depot's device needs it for --data.",
+    "back by it, and a clone gets a new one.",
 )
 @click.option(
     "--state",
@@ -180,9 +180,7 @@ def device(
     On SIGTERM it hands in the steps that it has done, and ends. Another, a second or more later, ends it at once.
     """
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    from fleettune.device.former_name import require_serial_to_join
     from fleettune.device.trainer import FIRST_RETRY_S, DiskFull, Trainer
-    from fleettune.wire.enrollment import read_token
     from fleettune.wire.identity import CERTIFICATE_FILE
 
     if not (state := state or next((each / ".fleettune" for each in (data, inbox) if each), None)):
@@ -191,8 +189,6 @@ def device(
         # Once it has joined, the folder's card may only be out, and the device has other work.
         if folder and not (os.path.exists(folder) or os.path.exists(state / "keys" / CERTIFICATE_FILE)):  # noqa: PTH110
             raise click.BadParameter(f"Directory {str(folder)!r} does not exist.", param_hint=[option])
-    if data and token and not name:
-        require_serial_to_join(state, data, read_token(token))
     (handler := logging.StreamHandler()).setFormatter(Formatter("%(asctime)s %(message)s", "%F %T"))
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     is_stopping = False

@@ -4,34 +4,18 @@ A depot's token gives each new key a new name, under which every saved example w
 """
 
 import hashlib
-import logging
 import os
 from contextlib import suppress
 from pathlib import Path
 
-from fleettune.device.examples.database import Database
-from fleettune.device.examples.following import has_followed
+from fleettune.device.examples.sources import has_data_files
 from fleettune.device.folder_term import TERM_FILE
-from fleettune.device.joining import HasAName, join
+from fleettune.device.joining import MAY_BE_WIPED_FILE, HasAName, MayBeWiped, join
 from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import depot_of, servers_ca_pem
 from fleettune.wire.files import replace_file
-from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, Credentials
-
-log = logging.getLogger(__name__)
-
-
-class NeedsASerial(UserError):
-    """Nothing would tell this device from a wiped one that has saved its files under another name."""
-
-    def __init__(self, depot: str) -> None:
-        super().__init__(
-            "A depot's device needs `--name SERIAL` (in Python, `name=`) to follow files or lists, or a wipe could "
-            "have them trained again: give it something that only this machine has. If this machine has trained "
-            "without that, and has been wiped, also give it a token for its former name, from "
-            f"`fleettune enroll {depot}-DIGITS`."
-        )
+from fleettune.wire.identity import KEY_FILE, Credentials
 
 
 def note_name(state: Path, data: Path | None, credentials: Credentials) -> None:
@@ -66,7 +50,7 @@ def join_as_itself(
     names = [known.name] if known else [name for deployment, name in notes.values() if deployment == here]
     others = [] if known else [name for deployment, name in notes.values() if deployment != here]
     try:
-        credentials = join(token, state / "keys", names, others, serial=serial)
+        credentials = join(token, state / "keys", names, others, serial=serial, has_files=has_data_files(data))
     except HasAName as former:
         places = [str(place) for place, (_, name) in notes.items() if name == str(former)]
         raise UserError(
@@ -87,20 +71,13 @@ def refuse_anothers_token(state: Path, data: Path | None, token: pb.Token, name:
         )
 
 
-def require_serial_to_join(state: Path, data: Path, token: pb.Token) -> None:
-    """Call before a device with no `--name` joins, if it is to follow files. A note of its name says more than this."""
-    if token.is_depot and not ((state / "keys" / CERTIFICATE_FILE).exists() or _read_notes(state, data)):
-        raise NeedsASerial(token.name)
-
-
-def require_serial_to_follow(state: Path, name: str, token: pb.Token | None) -> None:
-    """Call before a device with no `--name` follows files. One that already does goes on, since it knows its name."""
-    if depot_of(name) == name:
-        return
-    is_named_by_the_operator = token is not None and token.name == name
-    if not (is_named_by_the_operator or has_followed(Database(state))):
-        raise NeedsASerial(depot_of(name))
-    log.warning("Give this device --name SERIAL, or after a wipe it may need a token for its whole name, %s.", name)
+def refuse_if_it_may_be_wiped(state: Path, name: str, serial: str) -> None:
+    """Call before a device follows files or a list. With a serial, its user says that it is a new machine."""
+    doubt = state / "keys" / MAY_BE_WIPED_FILE
+    if doubt.exists() and not serial:
+        raise MayBeWiped(depot_of(name))
+    if doubt.exists():
+        doubt.unlink()
 
 
 def _read_notes(state: Path, data: Path | None) -> dict[Path, tuple[str, str]]:

@@ -12,6 +12,7 @@ from fleettune.errors import UserError
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import keyed_serial, servers_ca_pem
+from fleettune.wire.files import replace_file
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, Credentials, key_pem, own_key
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Crowded, Misconfigured, Reason, Refused, TryAgain
@@ -20,10 +21,23 @@ log = logging.getLogger(__name__)
 
 PATIENCE_S, CROWDED_PATIENCE_S = 30.0, 900.0
 TIMEOUT_S = 10.0
+MAY_BE_WIPED_FILE = "may-be-wiped"
+"""Beside the key of a device that nothing told from a wiped one as it joined."""
 
 
 class HasAName(Exception):
     """The token would give the device another name than this one, which it has had."""
+
+
+class MayBeWiped(UserError):
+    """Nothing tells this device from a wiped one of its depot, which has saved its files under another name."""
+
+    def __init__(self, depot: str) -> None:
+        super().__init__(
+            f"This may be a device of {depot} that has been wiped, and under a new name it would train its files "
+            f"again. If so, give it a token for its former name, from `fleettune enroll {depot}-DIGITS`. If it is a "
+            "new machine, give it `--name SERIAL` (in Python, `name=`), with something that only it has."
+        )
 
 
 def join(
@@ -34,6 +48,7 @@ def join(
     *,
     serial: str = "",
     leaves: str = "",
+    has_files: bool = False,
 ) -> Credentials:
     """Saves a key and its certificate in `folder`. `leaves` is a name that the device gives up to another folder.
 
@@ -45,7 +60,7 @@ def join(
     request = pb.JoinRequest(
         secret=token.secret, public_key=public_key, names=names, names_under_other_keys=names_under_other_keys
     )
-    request.date, request.leaves = time.time(), leaves
+    request.date, request.leaves, request.has_files = time.time(), leaves, has_files
     request.serial = keyed_serial(token.bookmark_key, serial)
     try:
         reply = _call_join(link, list(token.join_addresses), request)
@@ -56,9 +71,13 @@ def join(
             raise UserError(f"This device cannot join, since {no.why}: ask the operator for a new token.") from None
         for name in CERTIFICATE_FILE, KEY_FILE:  # an old disk has brought back a key that was replaced
             (folder / name).unlink(missing_ok=True)
-        return join(token, folder, names, names_under_other_keys, serial=serial, leaves=leaves)
+        return join(token, folder, names, names_under_other_keys, serial=serial, leaves=leaves, has_files=has_files)
     finally:
         link.hang_up()
+    if reply.may_be_wiped and has_files:
+        raise MayBeWiped(token.name)
+    if reply.may_be_wiped:
+        replace_file(folder / MAY_BE_WIPED_FILE, b"")
     credentials = Credentials(
         reply.name, "device", key_pem(key), reply.certificate, servers_ca, reply.devices_ca, token.bookmark_key
     )

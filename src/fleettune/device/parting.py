@@ -7,7 +7,7 @@ from pathlib import Path
 
 from fleettune.device.disk import Disk
 from fleettune.device.examples.line_list import LineList, Shared, list_key
-from fleettune.device.examples.sources import files_in, is_data_file
+from fleettune.device.examples.sources import has_data_files
 from fleettune.device.examples.spent import park_through
 from fleettune.device.folder_term import TERM_FILE, Fenced, is_fenced
 from fleettune.device.former_name import note_name
@@ -38,7 +38,7 @@ def is_to_part(folder: Path, token: pb.Token, name: str, serial: str) -> bool:
 
 
 def shared_now(folder: Path, data: Path | None) -> Shared:
-    return Shared.of(Disk(folder).database, has_files=bool(data and any(map(is_data_file, files_in(data)))))
+    return Shared.of(Disk(folder).database, has_files=has_data_files(data))
 
 
 def part(

@@ -21,7 +21,7 @@ from fleettune.device.examples.progress import Progress, none_of, summed
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source, folder_sources, with_tasks
 from fleettune.device.folder_term import Fenced, Term
-from fleettune.device.former_name import join_as_itself, note_name, refuse_anothers_token, require_serial_to_follow
+from fleettune.device.former_name import join_as_itself, note_name, refuse_anothers_token, refuse_if_it_may_be_wiped
 from fleettune.device.limits import Limits, NotNow, Stopped
 from fleettune.device.memory import spare_bytes
 from fleettune.device.parting import finish_parting, is_to_part, part, shared_now
@@ -82,8 +82,7 @@ class Trainer:
         with a `Released`, once other weights are in place. If it raises, it is called again in the next round.
 
         `name` is the machine's own, such as its serial number. With a depot's token, a wiped machine gets its former
-        name back by it, and a clone gets a new one. A depot's device needs it to follow files, or to `train` lists.
-        Training raises `Fenced` if another folder has this one's name.
+        name back by it, and a clone gets a new one. Training raises `Fenced` if another folder has this one's name.
         """
         if on_release and (not callable(on_release) or iscoroutinefunction(on_release)):
             raise UserError("on_release is called in the training thread: give a function that is not async.")
@@ -147,8 +146,8 @@ class Trainer:
         """
         _check_task_names([task])
         records = examples if isinstance(examples, Sequence) else list(examples)
-        if records and not self._serial:
-            require_serial_to_follow(self._folder, self.name, self._token)
+        if records:
+            refuse_if_it_may_be_wiped(self._folder, self.name, self._serial)
         source, after = Source(name or "examples", lambda: records, task, fields=self._fields), 0
         with self._alone():
             self.progress = Progress(0, len(records))
@@ -199,8 +198,8 @@ class Trainer:
         _check_task_names(patterns.values())
         if data and inbox and folders[1].is_relative_to(folders[0]):
             raise UserError(f"The inbox {inbox} is in the data folder, so its files would count twice: move it out.")
-        if data and not self._serial:
-            require_serial_to_follow(self._folder, self.name, self._token)
+        if data:
+            refuse_if_it_may_be_wiped(self._folder, self.name, self._serial)
 
         def sources(_night: int) -> list[Source]:
             return with_tasks(folder_sources(Path(data), self._fields), patterns) if data else []

@@ -7,6 +7,7 @@ stays refused however often it is restarted.
 
 from fleettune.ledger.records import FolderFenced, FolderTerm
 from fleettune.ledger.state import Device, State
+from fleettune.wire.enrollment import depot_of
 
 MOST_FENCED = 16
 """The fenced terms that are remembered for each device. A folder that has been told also remembers it itself."""
@@ -57,6 +58,12 @@ def is_superseded(device: Device, term: int) -> bool:
 
 def name_with_serial(state: State, serial: str) -> str | None:
     return next((name for name, device in state.devices.items() if device.serial == serial), None) if serial else None
+
+
+def has_trained_with_no_serial(state: State, depot: str) -> bool:
+    """Whether the depot has a device that has read examples, and that nothing would know again after a wipe."""
+    trained = (name for name, each in state.devices.items() if (each.position or each.lines.number) and not each.serial)
+    return any(depot_of(name) == depot for name in trained)
 
 
 def give_serial(state: State, name: str, serial: str) -> None:

@@ -25,8 +25,6 @@ def write_token(
     servers_ca_pem: bytes,
     bookmark_key: bytes,
     name: str = "",
-    *,
-    is_depot: bool = False,
 ) -> str:
     servers_ca = x509.load_pem_x509_certificate(servers_ca_pem).public_bytes(Encoding.DER)
     body = pb.Token(
@@ -36,7 +34,6 @@ def write_token(
         servers_ca=servers_ca,
         bookmark_key=bookmark_key,
         name=name,
-        is_depot=is_depot,
     ).SerializeToString()
     return _PREFIX + base64.urlsafe_b64encode(body + _check_digits(body)).decode().rstrip("=")
 

@@ -34,7 +34,6 @@ class Token(_message.Message):
     SERVERS_CA_FIELD_NUMBER: _builtins.int
     BOOKMARK_KEY_FIELD_NUMBER: _builtins.int
     NAME_FIELD_NUMBER: _builtins.int
-    IS_DEPOT_FIELD_NUMBER: _builtins.int
     secret: _builtins.bytes
     servers_ca: _builtins.bytes
     """DER"""
@@ -42,7 +41,6 @@ class Token(_message.Message):
     """never shown to a server"""
     name: _builtins.str
     """the device's or the depot's"""
-    is_depot: _builtins.bool
     @_builtins.property
     def join_addresses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """where the coordinators answer Join"""
@@ -58,11 +56,10 @@ class Token(_message.Message):
         servers_ca: _builtins.bytes = ...,
         bookmark_key: _builtins.bytes = ...,
         name: _builtins.str = ...,
-        is_depot: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark_key", b"bookmark_key", "coordinators", b"coordinators", "is_depot", b"is_depot", "join_addresses", b"join_addresses", "name", b"name", "secret", b"secret", "servers_ca", b"servers_ca"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark_key", b"bookmark_key", "coordinators", b"coordinators", "join_addresses", b"join_addresses", "name", b"name", "secret", b"secret", "servers_ca", b"servers_ca"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -79,6 +76,7 @@ class JoinRequest(_message.Message):
     DATE_FIELD_NUMBER: _builtins.int
     SERIAL_FIELD_NUMBER: _builtins.int
     LEAVES_FIELD_NUMBER: _builtins.int
+    HAS_FILES_FIELD_NUMBER: _builtins.int
     secret: _builtins.bytes
     public_key: _builtins.bytes
     """DER"""
@@ -88,6 +86,8 @@ class JoinRequest(_message.Message):
     """a keyed hash of its `--name`, if it has one"""
     leaves: _builtins.str
     """the name under which its state folder was fenced"""
+    has_files: _builtins.bool
+    """of examples, which it would train again under a second name"""
     @_builtins.property
     def names(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """those that it has had in this deployment"""
@@ -106,10 +106,11 @@ class JoinRequest(_message.Message):
         date: _builtins.float = ...,
         serial: _builtins.bytes = ...,
         leaves: _builtins.str = ...,
+        has_files: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["date", b"date", "leaves", b"leaves", "names", b"names", "names_under_other_keys", b"names_under_other_keys", "public_key", b"public_key", "secret", b"secret", "serial", b"serial"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["date", b"date", "has_files", b"has_files", "leaves", b"leaves", "names", b"names", "names_under_other_keys", b"names_under_other_keys", "public_key", b"public_key", "secret", b"secret", "serial", b"serial"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -122,20 +123,24 @@ class JoinReply(_message.Message):
     NAME_FIELD_NUMBER: _builtins.int
     CERTIFICATE_FIELD_NUMBER: _builtins.int
     DEVICES_CA_FIELD_NUMBER: _builtins.int
+    MAY_BE_WIPED_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     certificate: _builtins.bytes
     """PEM"""
     devices_ca: _builtins.bytes
+    may_be_wiped: _builtins.bool
+    """Nothing tells it from a device of its depot that has trained and been wiped. If it has files, it has not joined."""
     def __init__(
         self,
         *,
         name: _builtins.str = ...,
         certificate: _builtins.bytes = ...,
         devices_ca: _builtins.bytes = ...,
+        may_be_wiped: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "devices_ca", b"devices_ca", "name", b"name"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "devices_ca", b"devices_ca", "may_be_wiped", b"may_be_wiped", "name", b"name"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -231,7 +231,7 @@ def test_tokens_end_and_a_revoked_device_never_comes_back(site, tmp_path):
         ("wiped", token),
     ]:
         why = "revoked" if folder == "stolen" else "withdrawn"
-        with pytest.raises(UserError, match=why), Trainer(tmp_path / folder, again, name="SN-1") as thief:
+        with pytest.raises(UserError, match=why), Trainer(tmp_path / folder, again) as thief:
             thief.train("day", sums(8))
     assert site.metric("coordinator-1", "fleettune_refusals_total", reason="not_enrolled") > 0
 

@@ -81,8 +81,7 @@ def test_a_device_that_trained_after_the_backup_goes_on_and_a_revoked_one_stays_
 def test_after_a_rekey_the_stolen_keys_open_nothing_and_devices_keep_their_place(tmp_path):
     with running_site(tmp_path) as site:
         site.write("a/1.jsonl", 40)
-        token = site.run("enroll", "dock", "--depot", 1)
-        site.start("a", "device", "--join", token, "--name", "SN-1", "--data", "a", "--nights", 1)
+        site.start("a", "device", "--join", site.run("enroll", "dock", "--depot", 1), "--data", "a", "--nights", 1)
         site.wait_for("a", "Waiting for a round")
         site.run("open", "--wait")
         assert site.processes["a"].wait(300) == 0

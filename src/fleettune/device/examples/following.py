@@ -149,12 +149,6 @@ def follow(
     return followed
 
 
-def has_followed(database: Database) -> bool:
-    """Whether it has read a file with an example."""
-    with database.reading() as db:
-        return bool(one(db, "SELECT most_lines FROM device"))
-
-
 def _note_presence(db: sqlite3.Connection) -> None:
     """A reading takes the path and the task of a file that begins with it: of that at its own path, if there is one."""
     for statement in (

@@ -146,6 +146,10 @@ def files_in(folder: Path) -> Iterator[Path]:
     yield from unlisted
 
 
+def has_data_files(folder: Path | None) -> bool:
+    return bool(folder and any(map(is_data_file, files_in(folder))))
+
+
 def is_data_file(path: Path) -> bool:
     return bool(_JSON_FILE.fullmatch(path.name) or is_table(path) or is_other_format(path) or os.path.isdir(path))  # noqa: PTH112
 

@@ -52,8 +52,7 @@ async def invite(
             raise UserError(f"No token is given, since {why}: make room there, and run this again.") from None
     join_addresses = list(map(deployment.join_address, coordinators))
     own, addresses = Credentials.load(deployment.operator_keys), list(map(deployment.public_address, coordinators))
-    key = derive_key(own.bookmark_key, name)
-    return write_token(secret, join_addresses, addresses, own.servers_ca_pem, key, name, is_depot=invitation.is_depot)
+    return write_token(secret, join_addresses, addresses, own.servers_ca_pem, derive_key(own.bookmark_key, name), name)
 
 
 def _check_is_the_fleets(deployment: Deployment, store: str, state: State) -> None:
