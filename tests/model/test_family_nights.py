@@ -11,7 +11,7 @@ from tests.support.models import WHOLE_BLOCKS, model_with_a_tokenizer, random_ad
 from tests.support.site import running_site
 
 _LIKE_ANOTHER = {"llama", "mistral", "qwen 2", "qwen 3", "smollm 3", "phi 3", "phi 3.5", "gemma 2", "gemma 3"}
-_LIKE_ANOTHER |= {"ministral 3"}
+_LIKE_ANOTHER |= {"ministral 3", "granite 3"}
 """Beyond their arithmetic these have nothing that another row or another test's night lacks."""
 QUESTION = "What do 3 and 4 kilos weigh?"
 

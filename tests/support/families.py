@@ -56,6 +56,13 @@ FAMILIES = {
             "long_factor": [9.0] * 24,
         },
     },
+    "granite 3": {
+        "model_type": "granite",
+        "residual_multiplier": 0.4,
+        "logits_scaling": 2.0,
+        "mlp_bias": True,
+        "attention_multiplier": 0.2,
+    },
     "granite 4": {
         "model_type": "granitemoehybrid",
         "layer_types": ["attention"] * 3,

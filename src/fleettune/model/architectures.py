@@ -115,29 +115,34 @@ def phi3(settings: Settings) -> Settings:
     }
 
 
-def granitemoehybrid(settings: Settings) -> Settings:
-    """Granite 4, in the sizes that have attention in every layer, and no experts.
+def granite(settings: Settings) -> Settings:
+    """Each block's output is multiplied by a constant before it joins the stream.
 
-    Each block's output is multiplied by a constant before it joins the stream. We hold the stream divided by that
-    instead. Only norms read the stream, and with their epsilon scaled alike they give the same values.
+    We hold the stream divided by that instead. Only norms read it, and with their epsilon scaled alike they give the
+    same values.
     """
-    if set(settings.get("layer_types") or ["mamba"]) - {"attention", "full_attention"}:
-        raise Unsupported("Mamba layers, as in the Granite 4 models with an H in their names")
-    if settings.get("num_local_experts", 8):
-        raise Unsupported("a mixture of experts")
     stream_scale = 1 / settings.get("residual_multiplier", 1)
-    mlp = {"shared_mlp.input_linear": ("gate", "up"), "shared_mlp.output_linear": ("down",)}
-    return {
-        "attention": (Attention(_rope(settings) if settings.get("position_embedding_type") == "rope" else None),),
-        "activation": _activation(settings.get("hidden_act", "silu")),
-        "biased": _attention_biases(settings),
-        "matrices": ATTENTION_MATRICES | mlp,
-        "mlp_width": int(settings.get("shared_intermediate_size", 1024)),
+    return llama(settings) | {
         "stream_scale": stream_scale,
         "embedding_scale": settings.get("embedding_multiplier", 1) * stream_scale,
         "norm_epsilon": settings.get("rms_norm_eps", 1e-6) * stream_scale**2,
         "query_scale": float(settings.get("attention_multiplier", 1)),
         "logit_scale": 1 / settings.get("logits_scaling", 1),
+    }
+
+
+def granitemoehybrid(settings: Settings) -> Settings:
+    """Granite 4, in the sizes that have attention in every layer, and no experts."""
+    if set(settings.get("layer_types") or ["mamba"]) - {"attention", "full_attention"}:
+        raise Unsupported("Mamba layers, as in the Granite 4 models with an H in their names")
+    if settings.get("num_local_experts", 8):
+        raise Unsupported("a mixture of experts")
+    mlp = {"shared_mlp.input_linear": ("gate", "up"), "shared_mlp.output_linear": ("down",)}
+    return granite(settings) | {
+        "attention": (Attention(_rope(settings) if settings.get("position_embedding_type") == "rope" else None),),
+        "biased": _attention_biases(settings),
+        "matrices": ATTENTION_MATRICES | mlp,
+        "mlp_width": int(settings.get("shared_intermediate_size", 1024)),
     }
 
 
@@ -356,7 +361,7 @@ def refusal(settings: Settings) -> Unsupported:
 
 
 _FAMILIES = (
-    llama, mistral, ministral3, qwen2, qwen3, smollm3, phi3, granitemoehybrid, olmo3, gemma2, gemma3_text,
+    llama, mistral, ministral3, qwen2, qwen3, smollm3, phi3, granite, granitemoehybrid, olmo3, gemma2, gemma3_text,
     lfm2, qwen3_5_text,
 )  # fmt: skip
 ARCHITECTURES = {family.__name__: family for family in _FAMILIES}

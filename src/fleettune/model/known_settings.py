@@ -25,11 +25,12 @@ MODEL = {
     "remove_invalid_values", "max_new_tokens", "min_new_tokens", "bad_words_ids", "suppress_tokens", "prefix",
     "begin_suppress_tokens", "exponential_decay_length_penalty", "task_specific_params",
 }  # fmt: skip
+_MULTIPLIERS = {"embedding_multiplier", "residual_multiplier", "attention_multiplier", "logits_scaling"}
 OF_A_FAMILY = {
     "phi3": {"original_max_position_embeddings", "resid_pdrop", "embd_pdrop", "auto_map", "partial_rotary_factor"},
-    "granitemoehybrid": {
-        "embedding_multiplier", "residual_multiplier", "attention_multiplier", "logits_scaling", "init_method",
-        "shared_intermediate_size", "position_embedding_type", "num_local_experts",
+    "granite": _MULTIPLIERS,
+    "granitemoehybrid": _MULTIPLIERS | {
+        "init_method", "shared_intermediate_size", "position_embedding_type", "num_local_experts",
         # Of experts and Mamba layers, which a model that is not refused has none of.
         "num_experts_per_tok", "output_router_logits", "router_aux_loss_coef", "mamba_chunk_size", "mamba_conv_bias",
         "mamba_d_conv", "mamba_d_head", "mamba_d_state", "mamba_expand", "mamba_n_groups", "mamba_n_heads",

@@ -40,7 +40,8 @@ _USUAL_TOKENS: dict[str, dict[str, str]] = {
 _FAMILY_CLASS = {"qwen2": "Qwen2Tokenizer", "qwen3": "Qwen2Tokenizer", "qwen3_5_text": "Qwen3_5Tokenizer"}
 _FAMILY_CLASS |= dict.fromkeys(("gemma2", "gemma3", "gemma3_text"), "GemmaTokenizer")
 _FORCED_CLASS = {"qwen2": "Qwen2Tokenizer", "qwen3_5": "Qwen3_5Tokenizer"}
-_FORCED_CLASS |= dict.fromkeys(("mistral", "mistral3", "ministral3", "phi3", "granitemoehybrid", "olmo3"), _AS_STORED)
+_FORCED_CLASS |= dict.fromkeys(("mistral", "mistral3", "ministral3", "phi3", "olmo3"), _AS_STORED)
+_FORCED_CLASS |= dict.fromkeys(("granite", "granitemoehybrid"), _AS_STORED)
 _FLAGS = ("content", "single_word", "lstrip", "rstrip", "normalized", "special")
 
 
