@@ -53,6 +53,7 @@ PUBLISHED = [
     ("ministral 3", {"rope_parameters": YARN | {"type": "yarn", "mscale": 2.0, "mscale_all_dim": 0.5,
                                                 "llama_4_scaling_beta": 0.1, "max_position_embeddings": 2048}}),
     ("ministral 3 with vision", {"text_config": {"eos_token_id": ..., "tie_word_embeddings": ...}}),
+    ("gemma 3", {"rope_parameters": {"rope_type": "default", "rope_theta": None, "full_attention": {"rope_theta": 9}}}),
     ("qwen 2", {"rope_parameters": ..., "rope_scaling": {"type": "yarn", "factor": 4.0}}),
     ("gemma 3 with vision", {"eos_token_id": [1, 106], "tie_word_embeddings": ...,
                              "text_config": {"eos_token_id": ..., "rope_parameters": ..., "layer_types": ...,

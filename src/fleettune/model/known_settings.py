@@ -76,6 +76,7 @@ _USUAL_VALUES = {
     "mlp_only_layers": [],
     "split_special_tokens": False, "fix_mistral_regex": False, "do_lower_case": False, "truncate": True,
     "normalization_function": "rmsnorm", "lm_head_bias": False, "full_attn_mod": 1, "interpolate_factor": 1,
+    "rope_type": "default",
 }  # fmt: skip
 
 
