@@ -85,6 +85,9 @@ TINY = {
     "deployment.gpu_nights": Tiny(
         "{out} --gpus=0 --cores=1 --nights=2 --examples=40", f"TASKS, CHECKED = ('damage',), 20; {NO_VERDICT}"
     ),
+    "quality.against_peft": Tiny(
+        "{out} --data={inputs} --model={model} --devices=4 --examples=60 --rate=0.002 -- --split-servers=1"
+    ),
     "quality.feedback": Tiny(
         "{inputs}/task-specific-datasets/banking_data {out} --corrected=0.3", "DEVICES, LABELLED, NIGHT = 1, 200, 40"
     ),
@@ -114,6 +117,9 @@ TINY = {
     ),
     "speed.evaluation_set": Tiny(
         "{out} {model} {inputs}/pairs.jsonl {inputs}/pairs.jsonl --split=1 --nights=1 --examples=12"
+    ),
+    "speed.families": Tiny(
+        "tiny --turns=1", "SHAPES['tiny'] = shape('olmo3', layers=4, width=64, mlp=64, heads=(2, 2), vocab=999)"
     ),
     "speed.fleet_size": Tiny("--devices=4", "EXAMPLES = 12"),
     "speed.gpu": Tiny("{model} --device=cpu --step=4 --examples=2 --steps=1", "PEFT_BATCH = 4"),
