@@ -45,6 +45,21 @@ async def test_devices_with_memory_for_passes_of_two_finish_with_their_cluster(w
 
 
 @in_simulated_time
+async def test_a_device_whose_deadline_allows_passes_of_two_finishes_with_its_cluster():
+    night = PacedNight(examples := fleet(8, 640), fitting={"d0": 2})
+    await night.run(LONGEST_STALL_S)
+    assert night.saved == examples and not night.ever_refused
+    assert night.rehearsed < sum(examples.values()) / 2
+
+
+@in_simulated_time
+async def test_a_slow_device_with_passes_of_one_delays_nobody_and_has_company_to_its_end():
+    night = PacedNight(examples := fleet(8, 640), fitting={"d0": 1}, slow=["d0"])
+    await night.run(LONGEST_STALL_S)
+    assert night.saved == examples and not night.ever_refused
+
+
+@in_simulated_time
 async def test_a_device_with_ten_times_the_examples_finishes_with_its_cluster():
     night = PacedNight(examples := fleet(16, 600) | {"large": 6000})
     await night.run(LONGEST_STALL_S)

@@ -9,8 +9,10 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 
+from fleettune.device.rehearsal import all_epochs
 from fleettune.device.training.fitting import PassFitter
 from fleettune.model.batch import in_batches
+from fleettune.wire import fleet_pb2 as pb
 
 ANSWER, BATCH = 16, 16
 EXAMPLE = np.arange(40), ANSWER
@@ -88,6 +90,14 @@ def test_a_narrow_models_passes_are_not_cut_for_delays_that_bytes_do_not_explain
     fitter = PassFitter()
     fitter.width = 64
     assert {each.examples for each in islice(passes(fitter, Link(0.3, 0.0), spread=1.0), 100)} == {BATCH}
+
+
+def test_a_leg_of_small_passes_ends_with_its_tickets_passes_and_has_all_its_epochs():
+    examples = [(np.full(5, number), 2) for number in range(50)]
+    ticket = pb.Ticket(batch=BATCH, max_positions=999, passes=6, epochs=2)
+    batches = [*all_epochs(examples, ticket, PassFitter())]
+    assert [each.is_repeat for each in batches] == [False] * 6 + [True] * 6
+    assert sorted(each.labels_A[0] for each in batches) == sorted(2 * [*range(6)])
 
 
 def test_a_device_reports_what_fits_though_its_own_passes_are_smaller():

@@ -50,11 +50,16 @@ class Repertoire:
 
 
 def all_epochs(examples: Sequence[Tokens], ticket: pb.Ticket, fitter: PassFitter) -> Iterator[Batch]:
-    """A leg's batches: the examples in their order, and then in a new one for each later epoch."""
-    size = ticket.pass_examples or ticket.batch
-    yield from in_batches(examples, size, ticket.max_positions, fitter.most_answers)
+    """A leg's batches: the examples in their order, and then in a new one for each later epoch.
+
+    The first epoch ends with the ticket's passes, and later ones have only the examples that it reached.
+    """
+    size, reached = ticket.pass_examples or ticket.batch, 0
+    for batch in islice(in_batches(examples, size, ticket.max_positions, fitter.most_answers), ticket.passes or None):
+        reached += batch.layout.examples
+        yield batch
     for _ in range(1, ticket.epochs):
         for batch in in_batches(
-            random.sample(examples, len(examples)), size, ticket.max_positions, fitter.most_answers
+            random.sample(examples[:reached], reached), size, ticket.max_positions, fitter.most_answers
         ):
             yield replace(batch, is_repeat=True)

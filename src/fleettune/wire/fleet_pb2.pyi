@@ -2248,6 +2248,7 @@ class Ticket(_message.Message):
     SKIPS_FIELD_NUMBER: _builtins.int
     WEIGHT_FIELD_NUMBER: _builtins.int
     MAX_EXAMPLES_FIELD_NUMBER: _builtins.int
+    PASSES_FIELD_NUMBER: _builtins.int
     EPOCHS_FIELD_NUMBER: _builtins.int
     IS_REHEARSAL_FIELD_NUMBER: _builtins.int
     SECONDS_FIELD_NUMBER: _builtins.int
@@ -2282,6 +2283,8 @@ class Ticket(_message.Message):
     weight: _builtins.float
     """of its gradients"""
     max_examples: _builtins.int
+    passes: _builtins.int
+    """the device takes no further examples after so many passes; 0 is no limit"""
     epochs: _builtins.int
     """how often it passes over those examples; 0 is once"""
     is_rehearsal: _builtins.bool
@@ -2322,6 +2325,7 @@ class Ticket(_message.Message):
         skips: _builtins.int = ...,
         weight: _builtins.float = ...,
         max_examples: _builtins.int = ...,
+        passes: _builtins.int = ...,
         epochs: _builtins.int = ...,
         is_rehearsal: _builtins.bool = ...,
         seconds: _builtins.float = ...,
@@ -2333,7 +2337,7 @@ class Ticket(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "epochs", b"epochs", "expires_at", b"expires_at", "haste", b"haste", "is_private", b"is_private", "is_rehearsal", b"is_rehearsal", "is_replay", b"is_replay", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "pass_examples", b"pass_examples", "rank", b"rank", "replaced_keys", b"replaced_keys", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "epochs", b"epochs", "expires_at", b"expires_at", "haste", b"haste", "is_private", b"is_private", "is_rehearsal", b"is_rehearsal", "is_replay", b"is_replay", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "pass_examples", b"pass_examples", "passes", b"passes", "rank", b"rank", "replaced_keys", b"replaced_keys", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1,5 +1,6 @@
 """The terms of a device's next leg, and when a device that must wait should call again. Pure functions."""
 
+import math
 from typing import NamedTuple
 
 from fleettune.coordinator.admission.pacing import LAST_PART, SLOW_STEPS, rehearsal_left
@@ -15,6 +16,7 @@ RESERVE = 0.25
 SPARE_LEGS = 2
 LONGEST_AWAY_S = 240.0
 MAX_RETRY_SPEEDUP = 8
+OVERRUN = 1.25
 
 
 def leg_examples(left: int, batch: float, cores: int, is_first: bool = False, epochs: int = 1) -> int:
@@ -29,6 +31,14 @@ def leg_examples(left: int, batch: float, cores: int, is_first: bool = False, ep
     passes = max(passes, LONGEST_PASSES) if epochs > 1 else passes
     examples = round(batch * round(passes))  # so legs that began together end together, and share a version
     return left if left < 1.5 * examples else examples
+
+
+def leg_passes(examples: int, batch: float) -> int:
+    """The passes after which a leg ends, though it has examples left, so that it lasts about as long as was planned.
+
+    That happens only if its passes prove far smaller than `batch`. Its next leg is then planned by what they are.
+    """
+    return math.ceil(OVERRUN * examples / batch) + SHORTEST_PASSES // 4
 
 
 def leg_weight(left: int, pull: float, allowance: float) -> float:

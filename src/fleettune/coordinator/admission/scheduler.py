@@ -109,6 +109,7 @@ class Scheduler:
         rehearsers = company.rehearsers_wanted(self._view.slots)
         answer_tokens = min(usual.answer_tokens, self._context.token_limit)
         size = 1 if state.is_private else waiting.pass_examples or waiting.plan.batch
+        passes = 0
         if request.rehearses:
             answer_tokens *= rehearsal_length(company.ever_late, device.backlog, device.rehearsed)
             share = legs.rehearsal_share(device, waiting.cluster, allowance)
@@ -120,9 +121,9 @@ class Scheduler:
         else:
             share = legs.device_share(device, waiting.cluster, here, allowance, is_in_last_part=company.is_in_last_part)
             batch = min(size, waiting.largest_pass or size)
-            if state.is_private:
-                batch = Recipe.batch  # or there would be 16 times the legs
-            examples = legs.leg_examples(left, batch, cores, is_first=not pull, epochs=epochs)
+            planned = Recipe.batch if state.is_private else batch  # or there would be 16 times the legs
+            examples = legs.leg_examples(left, planned, cores, is_first=not pull, epochs=epochs)
+            passes = legs.leg_passes(examples, batch)
         if not share.most_examples:
             return waiting.answer(call_again(EVERY_S, "its allowance has changed"))
         most_rehearsals = rehearsers, max(1, slots_for_rehearsal(server.slots))
@@ -164,9 +165,12 @@ class Scheduler:
             if verdict == BEHIND:
                 await self._ledger.propose(Republish(waiting.cluster, state.clusters[waiting.cluster].head.number))
         why = verdict.why if isinstance(verdict, Rejected) else "the store is unavailable"
-        waiting.answer(self._ticket(verdict, server, size) if isinstance(verdict, Leg) else call_again(EVERY_S, why))
+        if isinstance(verdict, Leg):
+            waiting.answer(self._ticket(verdict, server, size, passes=passes))
+        else:
+            waiting.answer(call_again(EVERY_S, why))
 
-    def _ticket(self, leg: Leg, server: Member, pass_examples: float) -> pb.CheckInReply:
+    def _ticket(self, leg: Leg, server: Member, pass_examples: float, *, passes: int) -> pb.CheckInReply:
         assignment, plan, state = leg.assignment, leg.assignment.plan, self._ledger.state
         ticket = pb.Ticket(
             leg=leg.number,
@@ -189,6 +193,7 @@ class Scheduler:
             is_replay=assignment.is_replay,
             is_private=state.is_private,
             max_examples=assignment.examples,
+            passes=passes,
             epochs=assignment.epochs,
             is_rehearsal=assignment.is_rehearsal,
             seconds=max(0.0, state.round.last_call - self._ledger.now()),
