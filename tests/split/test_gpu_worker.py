@@ -101,7 +101,7 @@ async def test_steps_on_two_gpus_equal_peft_whichever_engine_is_lost(tmp_path, m
     monkeypatch.setattr(slot, "UNLISTED_S", 600)  # a real owner calls the roll while both GPUs are beginning
     async with running_bench(tmp_path) as bench:
         await bench.servers.start("split", "gpus", "with gpus", cores=2, gpu=True)
-        assert await (cluster := Cluster(bench, "gpus")).step() == await cluster.step(1, meanwhile=1) == DEVICES
+        assert await (cluster := Cluster(bench, "gpus")).step() == await cluster.step() == DEVICES
         assert await cluster.error() < ROUNDING
         plans = ("applying", "paused"), ("forward", "killed"), ("backward", "paused"), ("write_sum", "killed")
         for plan in *plans, ("backward", "fails"):

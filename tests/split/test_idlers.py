@@ -1,4 +1,4 @@
-"""A device keeps its slot, its place in the queue and the quick lane only while it does useful work."""
+"""A device keeps its slot and its place in the queue only while it does useful work."""
 
 import asyncio
 import time
@@ -17,7 +17,6 @@ from fleettune.split.demand import FIRST_LEGS, legs_wanted
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
-from fleettune.wire.steps import LAST_LANE
 from tests.split.test_leg import Bench, backward, bench, forward  # noqa: F401
 from tests.split.test_limits import pool_of
 
@@ -45,7 +44,7 @@ async def test_a_leg_whose_gradients_are_always_late_may_only_close(bench: Bench
         assert len(reasons) < 20
         asking = asyncio.create_task(bench.call("futile", calls.FORWARD, forward(leg)))
         while not asking.done():
-            await owner.step([leg], patience_s=0.01, window_s=0.1, lane=LAST_LANE)
+            await owner.step([leg], patience_s=0.01, window_s=0.1)
         try:
             await bench.call("futile", calls.BACKWARD, backward(asking.result()))
         except Refused as refusal:

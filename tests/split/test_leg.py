@@ -20,7 +20,7 @@ from fleettune.wire.caller import _key_in
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.seal import Seal
-from fleettune.wire.steps import LAST_LANE, Callee, LegProgress
+from fleettune.wire.steps import MOST_PATIENCE_S, Callee, LegProgress
 from tests.support.models import random_examples
 from tests.support.orders import a_step
 from tests.support.reference import Reference, distance, products
@@ -189,24 +189,25 @@ async def test_a_worker_takes_no_part_in_a_step_at_weights_that_it_lacks(bench: 
 
 async def test_an_old_step_that_a_paused_worker_passes_on_sends_no_device_back(bench: Bench):
     owner, leg = bench.owner(), await bench.opened("haunted")
-    await owner.supply(lane=1)
-    old = a_step(**owner.heading(lane=1))
+    await owner.supply()
+    old = a_step(**owner.heading())
     await asyncio.gather(owner.step([leg]), bench.step("haunted", forward(leg)))
     second = asyncio.create_task(bench.step("haunted", forward(leg, 1)))
     callee = Callee(bench.split.name, bench.split.peer_address, [LegProgress(leg.ticket.leg, 0, 0)])
     (outcome,) = await owner.tree.gather(old, [callee])
-    assert outcome.done and not outcome.passes
+    assert not outcome.passes
     async with owner.stepping(leg):
         assert (await second).stamp.step == 1
 
 
-async def test_a_device_that_was_once_slower_than_any_lane_still_gets_a_step(bench: Bench, monkeypatch):
+async def test_a_device_that_was_once_slower_than_any_step_waits_still_gets_a_step(bench: Bench, monkeypatch):
     monkeypatch.setattr(slot.Slot, "turnaround_s", 1e6)
     owner, leg = bench.owner(), await bench.opened("dozed")
     passing = asyncio.create_task(bench.step("dozed", forward(leg)))
-    for lane in range(LAST_LANE):
-        assert not (await owner.step([leg], window_s=0.3, lane=lane)).passes
-    assert (await owner.step([leg], lane=LAST_LANE)).passes and (await passing).gradient
+    while not (impatient := await owner.step([leg], quick_s=1, patience_s=MOST_PATIENCE_S - 1)).turnarounds_s:
+        await asyncio.sleep(0.01)
+    assert not impatient.passes
+    assert (await owner.step([leg], quick_s=1, patience_s=MOST_PATIENCE_S)).passes and (await passing).gradient
 
 
 async def test_an_earlier_owner_gets_nothing_and_a_later_one_ends_its_open_step(bench: Bench):

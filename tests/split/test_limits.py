@@ -41,7 +41,7 @@ def test_a_full_server_waits_while_a_wide_models_tensors_cross_a_slow_link(monke
 
 
 async def test_a_slow_device_on_the_full_plan_may_take_one_step_and_then_only_close():
-    _, (slot,) = pool_of(1, 600, lane=1)
+    _, (slot,) = pool_of(1, 600, is_slow=True)
     slot.count_step(Exchange(slot.check_forward(pb.ForwardRequest(stamp=slot.stamp, lengths=[9], answers=[2]), 192)))
     with pytest.raises(Refused, match="light plan"):
         slot.check_forward(pb.ForwardRequest(stamp=slot.stamp, lengths=[9], answers=[2]), 192)
@@ -54,15 +54,15 @@ def test_a_server_wants_legs_only_while_it_is_idle_has_room_and_keeps_up():
     assert legs_wanted(1.0, 40, 0, 100) == legs_wanted(0.0, 40, 20, 100) == 0
 
 
-@pytest.mark.parametrize("lane", [0, 1])
-async def test_a_pass_that_found_no_room_holds_back_new_legs_unless_its_lane_is_slow(lane):
-    _, (slot,) = pool_of(1, 600, lane=lane)
+@pytest.mark.parametrize("is_slow", [False, True])
+async def test_a_pass_that_found_no_room_holds_back_new_legs_unless_it_is_slow(is_slow):
+    _, (slot,) = pool_of(1, 600, is_slow=is_slow)
     work = slot.check_forward(pb.ForwardRequest(stamp=slot.stamp, lengths=[9], answers=[2]), 192)
     slot.count_step(Exchange(work))
     slot.waiting = Exchange(work)
     assert not slot.is_queued(slot.opened_at)
     slot.waiting.was_left_behind = True
-    assert slot.is_queued(slot.opened_at) == (lane == 0)
+    assert slot.is_queued(slot.opened_at) != is_slow
 
 
 def test_the_busy_share_follows_the_latest_seconds_however_often_it_is_read():

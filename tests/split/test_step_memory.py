@@ -11,7 +11,6 @@ from fleettune.split import orders, server
 from fleettune.split.step import ServerStep
 from fleettune.wire import calls
 from fleettune.wire.refusals import Refused
-from fleettune.wire.steps import Drop
 from tests.split.test_leg import bench  # noqa: F401
 from tests.support.servers import memory_of, worker_processes
 from tests.support.split_bench import Bench, backward, forward
@@ -66,13 +65,6 @@ async def test_a_worker_keeps_no_graph_of_a_step_that_was_given_up(bench: Bench)
         await step
         sizes.append(memory_of(worker_processes()))
     assert min(sizes[-3:]) - sizes[9] < 5 * footprint.graph_bytes(bench.servers.base.config, 1, 180)
-
-
-async def test_a_slow_lane_that_is_dropped_frees_its_weights(bench: Bench):  # noqa: F811
-    await (owner := bench.owner()).supply(lane=1)
-    before = memory_of(worker_processes())
-    assert (await owner.order(Drop(**owner.heading(lane=1)), [bench.split])).done
-    assert before - memory_of(worker_processes()) > 2 * owner.parameters.nbytes
 
 
 async def test_shards_count_against_the_budget_and_graphs_give_way_to_them(bench: Bench):  # noqa: F811

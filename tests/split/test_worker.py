@@ -93,13 +93,12 @@ async def test_a_worker_whose_last_split_server_drains_stays_until_its_layers_ar
     await bench.servers.until(lambda: serving.done() and not any(map(is_alive, processes)))
 
 
-async def test_a_gradient_is_refused_if_a_slow_step_has_moved_the_weights_since_its_prediction(bench):
+async def test_a_gradient_is_refused_if_other_weights_have_been_loaded_since_its_prediction(bench):
     owner, leg = bench.owner(), await bench.opened("overtaken")
-    collect, passes = await collected(bench, owner, lane=1)
     step = asyncio.create_task(owner.step([leg]))
     prediction = await bench.call("overtaken", calls.FORWARD, forward(leg))
-    apply = Apply(**owner.heading(lane=1), collected=collect.number, passes=passes, move=Move(0.01, 1, 0))
-    assert (await owner.order(apply, [bench.split])).done
+    owner.parameters *= 1.5
+    await owner.supply()
     assert await bench.refusal("overtaken", calls.BACKWARD, backward(prediction)) == Reason.LATE_GRADIENT
     assert not (await step).passes and not owner.gradient.any()
 

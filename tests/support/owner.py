@@ -16,7 +16,7 @@ from fleettune.model.stored_layer import StoredLayer
 from fleettune.split.worker.margins import parted
 from fleettune.store.context import Context
 from fleettune.wire.identity import Credentials
-from fleettune.wire.steps import AnyOrder, Callee, Collect, Fork, Found, LegProgress, Outcome, Share, Step, combined
+from fleettune.wire.steps import AnyOrder, Callee, Collect, Found, LegProgress, Outcome, Share, Step, combined
 from fleettune.wire.tree import Tree
 
 _numbers = itertools.count(1)
@@ -41,10 +41,10 @@ class ScriptedOwner:
         self.counted: Counter[int] = Counter()
         self.steps_of: dict[int, list[int]] = {}
 
-    def heading(self, lane: int = 0) -> dict:
-        return {"cluster": self.cluster, "replica": self.replica, "number": next(_numbers), "lane": lane}
+    def heading(self) -> dict:
+        return {"cluster": self.cluster, "replica": self.replica, "number": next(_numbers)}
 
-    async def supply(self, lane: int = 0) -> None:
+    async def supply(self) -> None:
         """Gives every worker the weights. The first holds them."""
         holder, *others = sorted(self._one_for_each_worker(), key=lambda server: not worker_of(server))
         if not np.array_equal(self._founded, self.parameters):
@@ -54,10 +54,8 @@ class ScriptedOwner:
             ]
             await self.order(Found(**self.heading(), first=0, layers=layers, exact=True, lineage=0), [holder])
             self._founded = self.parameters.copy()
-        if lane:
-            await self.order(Fork(**self.heading(lane)), [holder])
         if others:
-            await self.order(Share(**self.heading(lane), exact=True), [holder, *others])
+            await self.order(Share(**self.heading(), exact=True), [holder, *others])
 
     async def order(self, order: AnyOrder, servers: Sequence[Context], legs: Sequence[Leg] = ()) -> Outcome:
         callees = [Callee(each.name, each.peer_address, self._progress(legs, each)) for each in servers]
@@ -69,12 +67,11 @@ class ScriptedOwner:
         patience_s: float = 120,
         window_s: float = 120,
         lose: bool = False,
-        lane: int = 0,
         **terms,
     ) -> Outcome:
         """Adds the step's sum to `gradient`, unless it is to `lose` that."""
-        await self.supply(lane)
-        step = Step(**self.heading(lane), sum=next(_numbers), window_s=window_s, patience_s=patience_s, **terms)
+        await self.supply()
+        step = Step(**self.heading(), sum=next(_numbers), window_s=window_s, patience_s=patience_s, **terms)
         for _ in range(step.turns):
             next(_numbers)
         total = await self.order(step, self.servers, legs)
@@ -97,7 +94,7 @@ class ScriptedOwner:
 
     async def _collect(self, step: Step, passes: list[tuple[int, int]]) -> None:
         """With no holder named, the sum comes all the way up."""
-        collect = Collect(**self.heading(step.lane), sum=step.sum, holder=0, first=0, stop=self.layers)
+        collect = Collect(**self.heading(), sum=step.sum, holder=0, first=0, stop=self.layers)
         callees = [Callee(each.name, each.peer_address, [], passes=passes) for each in self._one_for_each_worker()]
         for outcome in await self.tree.gather(collect, callees):
             if outcome.layers:

@@ -114,12 +114,12 @@ class Cluster:
         return [each.vitals.member for each in self.servers]
 
 
-async def collected(bench: Bench, owner, lane: int = 0, is_heard: bool = True) -> tuple[Collect, list[PassKey]]:
+async def collected(bench: Bench, owner, is_heard: bool = True) -> tuple[Collect, list[PassKey]]:
     """Has the holder take one pass and collect it. Returns that order, and the passes in its sum."""
-    await owner.supply(lane)
-    leg, heading = await bench.opened("collected"), owner.heading(lane)
+    await owner.supply()
+    leg, heading = await bench.opened("collected"), owner.heading()
     step = a_step(**heading, sum=heading["number"], window_s=120, patience_s=120)
     await asyncio.gather(owner.order(step, [bench.split], [leg]), bench.step("collected", forward(leg)))
-    order = Collect(**owner.heading(lane), sum=step.sum, holder=worker_of(bench.split), first=0, stop=owner.layers)
+    order = Collect(**owner.heading(), sum=step.sum, holder=worker_of(bench.split), first=0, stop=owner.layers)
     callee = Callee(bench.split.name, bench.split.peer_address, [], passes=[(leg.ticket.leg, step.number)] * is_heard)
     return order, (await owner.tree.call(order, [callee])).summed

@@ -20,7 +20,7 @@ async def test_a_channel_is_not_closed_under_a_call(tmp_path, monkeypatch):
     authority, began, may_end = Authority.create(tmp_path / "keys"), asyncio.Event(), asyncio.Event()
 
     async def work(step: Step) -> Outcome:
-        if step.lane:
+        if step.window_s:
             began.set()
             await may_end.wait()
         return Outcome(done=[1])
@@ -29,11 +29,11 @@ async def test_a_channel_is_not_closed_under_a_call(tmp_path, monkeypatch):
         workers = [Callee("split-1", f"127.0.0.1:{reserve_ports(claims)}", [])]
         async with tree.serving_steps(workers[0].address, authority.issue("split", "split-1"), work):
             caller = tree.Tree(authority.issue("aggregator", "owner"))
-            long = asyncio.create_task(caller.gather(a_step(lane=1, number=1, window_s=600, patience_s=600), workers))
+            long = asyncio.create_task(caller.gather(a_step(number=1, window_s=600, patience_s=600), workers))
             await began.wait()
-            await caller.gather(a_step(lane=0, number=2, window_s=0, patience_s=0), workers)
+            await caller.gather(a_step(number=2, window_s=0, patience_s=0), workers)
             monkeypatch.setattr(tree, "IDLE_S", -tree.HUNG_S - 1)
-            await caller.gather(a_step(lane=0, number=3, window_s=0, patience_s=0), [])
+            await caller.gather(a_step(number=3, window_s=0, patience_s=0), [])
             may_end.set()
             await asyncio.wait([long])
     assert not long.cancelled() and long.result()[0].done == [1]

@@ -26,6 +26,6 @@ async def test_only_aggregators_and_split_servers_may_call_a_step(tmp_path, addr
         return Outcome(done=[1])
 
     async with serving_steps(address, authority.issue("split", "split-1"), work):
-        step = a_step(lane=0, number=1, window_s=1, patience_s=1)
+        step = a_step(number=1, window_s=1, patience_s=1)
         [total] = await Tree(authority.issue(role, "caller")).gather(step, [Callee("split-1", address, [])])
     assert len(total.done) == len(steps) == heard

@@ -10,7 +10,7 @@ from collections.abc import Collection
 from operator import attrgetter
 
 from fleettune.split.slot import Exchange, Slot
-from fleettune.wire.steps import FEW_ONE_IN, LAST_LANE, Step
+from fleettune.wire.steps import FEW_ONE_IN, Step
 
 LAST_CALL_SHARE = 1 / 16
 """How much of a window is left for its last few passes. Any that miss it are first in the next step."""
@@ -39,7 +39,7 @@ class Intake:
         self._counted = Counter[Slot]()
         self._slow_examples = self._quick_examples = 0
         for slot in sorted(slots, key=attrgetter("moved_at")):
-            if not (slot.waiting or slot.is_closing or step.is_slow(slot.turnaround_s)):
+            if not (slot.waiting or slot.is_closing or slot.is_slow):
                 self._awaited[slot] = slot.moved_at + step.patience_for(0.0)
         for slot in sorted((each for each in slots if each.waiting), key=attrgetter("waiting_since")):
             self.notice(slot)
@@ -55,7 +55,7 @@ class Intake:
                 self._further.append(slot)
             else:
                 self._unfinished.discard(slot)
-        elif not self._admits(turnaround_s):
+        elif not self._step.admits(turnaround_s):
             self.kept_out.add(slot)
         elif not self._step.is_slow(turnaround_s):
             self._first.append(slot)
@@ -121,11 +121,6 @@ class Intake:
         if self._further and time.monotonic() < self.slow_due_at:
             return self._further
         return None
-
-    def _admits(self, turnaround_s: float) -> bool:
-        if self._step.quick_s == math.inf:
-            return self._step.lane == LAST_LANE or turnaround_s <= self._step.patience_s
-        return self._step.admits(turnaround_s)
 
     def _is_back_in_time(self, slot: Slot) -> bool:
         return time.monotonic() + slot.turnaround_s < self.slow_due_at

@@ -12,7 +12,7 @@ from fleettune.split.worker.engines import EngineLost
 from fleettune.split.worker.head import Head
 from fleettune.split.worker.link import WorkerLink
 from fleettune.store.context import Context
-from fleettune.wire.steps import AnyOrder, Collect, Drop, Outcome, Share, Step, combined
+from fleettune.wire.steps import AnyOrder, Collect, Outcome, Share, Step, combined
 from fleettune.wire.tree import Tree
 
 
@@ -21,8 +21,8 @@ class Orders:
         self._context, self._worker, self._pool = context, worker, pool
         self._tree = Tree(context.credentials, context.route)
         self._latest_replicas: dict[str, int] = {}
-        self._latest_steps: dict[tuple[str, int], tuple[tuple[int, int], asyncio.Task[Outcome]]] = {}
-        """For each cluster and lane: the replica and the number of its latest step, and this server's part in it."""
+        self._latest_steps: dict[str, tuple[tuple[int, int], asyncio.Task[Outcome]]] = {}
+        """For each cluster: the replica and the number of its latest step, and this server's part in it."""
 
     async def obey(self, order: AnyOrder) -> Outcome:
         """An earlier replica of the cluster gets nothing, so two halves of a parted deployment never share a leg."""
@@ -38,7 +38,7 @@ class Orders:
             case Share() if not order.layers:
                 own = await self._tell_worker(order)
                 below = await self._tree.gather(replace(order, layers=own.layers), others if own.done else [])
-            case Step() | Share() | Drop():
+            case Step() | Share():
                 part = self._step(order) if isinstance(order, Step) else self._tell_worker(order)
                 own, below = await asyncio.gather(part, self._tree.gather(order, others))
             case _:
@@ -59,19 +59,19 @@ class Orders:
                 if slot := self._pool.by_leg.get(each.leg):
                     slot.hear_roll_call(each.stored, step.is_last)
             return Outcome()
-        key, rank = (step.cluster, step.lane), (step.replica, step.number)
-        latest, running = self._latest_steps.get(key, (rank, None))
+        rank = step.replica, step.number
+        latest, running = self._latest_steps.get(step.cluster, (rank, None))
         if rank < latest:
             return Outcome()
         if rank > latest or running is None:
             running = asyncio.create_task(self._take_part(step, earlier=running))
             running.add_done_callback(_drop_traceback)
-            self._latest_steps[key] = rank, running
+            self._latest_steps[step.cluster] = rank, running
         await asyncio.wait([running])
         return Outcome() if running.cancelled() else running.result()
 
     async def _take_part(self, step: Step, earlier: asyncio.Task[Outcome] | None) -> Outcome:
-        """First ends the lane's earlier step, which the owner has given up if it is still running."""
+        """First ends the cluster's earlier step, which the owner has given up if it is still running."""
         started = time.monotonic()
         if earlier and earlier.cancel():
             await asyncio.wait([earlier])

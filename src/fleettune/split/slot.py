@@ -200,7 +200,7 @@ class Slot:
         if self._is_over or (step.replica, step.number) <= self._latest_step:
             return False
         self._latest_step = step.replica, step.number
-        self._progress, self._tell_step, self._quick_s = progress, tell_step, -1.0 if step.lane else step.quick_s
+        self._progress, self._tell_step, self._quick_s = progress, tell_step, step.quick_s
         self._listed_until, self.looks_unlisted = time.monotonic() + UNLISTED_S, 0
         self._listed.set()
         return True

@@ -31,7 +31,7 @@ ASK_EVERY_S = 0.1
 class ServerStep:
     def __init__(self, context: Context, worker: WorkerLink, pool: SlotPool, step: Step) -> None:
         self._context, self._worker, self._pool, self._step = context, worker, pool, step
-        self._sum = SumKey(cluster=step.cluster, replica=step.replica, lane=step.lane, sum=step.sum)
+        self._sum = SumKey(cluster=step.cluster, replica=step.replica, sum=step.sum)
         self._stirred = asyncio.Event()
         self._slots = self._name_legs()
         self._intake = Intake(step, self._slots)

@@ -19,7 +19,6 @@ from fleettune.model.stored_layer import Probes, StoredLayer
 
 LONGEST_UNSTORED_S = 40.0
 """The longest from one version's snapshot to the next, so that a failover repeats under a minute of steps."""
-LAST_LANE = 3
 FEW_ONE_IN = 8
 """Up to this share of a step's devices are too few to be waited for long."""
 SLACK = 1.4
@@ -79,10 +78,9 @@ class Order(Struct, tag=True, kw_only=True):
     replica: int
     """Rises whenever a cluster's replica is begun again, so that workers can shun an earlier one."""
     number: int
-    """Rises with each order. A worker refuses one that is overtaken on its lane, and answers a repeat as before."""
-    lane: int = 0
+    """Rises with each order. A worker refuses one that is overtaken, and answers a repeat as before."""
     weights: int = 0
-    """Names the lane's parameters, by how many changes the replica had had."""
+    """Names the parameters, by how many changes the replica had had."""
     callees: list[Callee] = []
     """The one that is called, and then those to which it passes the order on."""
 
@@ -97,16 +95,8 @@ class Found(Order, kw_only=True):
     """A holder keeps its optimizer's state for as long as this and its layers stay the same."""
 
 
-class Fork(Order, kw_only=True):
-    """Has a holder copy its weights and its optimizer, for a slow lane."""
-
-
-class Drop(Order, kw_only=True):
-    """Has workers free all that they keep for a slow lane, whose legs have ended."""
-
-
 class Share(Order, kw_only=True):
-    """Has a holder pass its layers of a lane's weights on to the other callees. It fills in the fields."""
+    """Has a holder pass its layers of the weights on to the other callees. It fills in the fields."""
 
     first: int = 0
     layers: list[bytes] = []
@@ -168,7 +158,7 @@ class Step(Order, kw_only=True):
         return min(SLACK * self.quick_s, self.patience_s)
 
 
-AnyOrder = Step | Found | Fork | Drop | Share | Collect | Apply | Read
+AnyOrder = Step | Found | Share | Collect | Apply | Read
 
 
 class CountedPass(Struct, array_like=True, gc=False):
@@ -182,7 +172,6 @@ class CountedPass(Struct, array_like=True, gc=False):
     """The boot of the worker whose sum it has joined."""
     turn: int = 0
     """How many passes of its leg the `Step` had taken before it."""
-    is_slow: bool = False
 
 
 class Outcome(Struct, omit_defaults=True):

@@ -88,10 +88,8 @@ class ListingEngines:
     def store_held(self, shard, layer):
         return StoredLayer(b" ".join(self._blocks[shard.values][layer - shard.first])), PROBES
 
-    def take_held(self, weights, layer, shard, fork=()):
-        self._blocks[weights.block][layer] = len(held := self._blocks[shard.values][layer - shard.first])
-        if fork:
-            self._blocks[fork[0]][layer - shard.first] = held
+    def take_held(self, weights, layer, shard):
+        self._blocks[weights.block][layer] = len(self._blocks[shard.values][layer - shard.first])
 
     def encode_held(self, values, row, exact):
         return b"%d" % len(self._blocks[values][row])
@@ -103,7 +101,7 @@ class ListingEngines:
         parts = *(self._blocks[each] for each in gradient.sums), *map(pickle.loads, gradient.encoded)
         return pickle.dumps([*itertools.chain(*parts)])
 
-    def step(self, weights, shard, gradient, move, made_at):
+    def step(self, weights, shard, gradient, move):
         """A pass that was predicted at other weights goes in under another name."""
         before = self._blocks[shard.values][row := gradient.layer - shard.first]
         summed = pickle.loads(self.encode_gradient(weights.form, gradient))

@@ -230,13 +230,10 @@ class Engine:
         margin_W, values = margins.parted(encoded)
         self._prepare(weights, layer, decode_flat(values, weights.form.exact), margin_W)
 
-    def take_held(self, weights: Weights, layer: int, shard: Shard, fork: Sequence[Block] = ()) -> None:
-        """Prepares one of a shard's layers. A `fork` gets a copy of its parameters, and of its optimizer's roots."""
-        margin_W = self.memory.margins(shard.values)[row := layer - shard.first]
-        self._prepare(weights, layer, parameters_N := self.memory[shard.values][row, 0], margin_W)
-        if fork:
-            self.memory.margins(fork[0])[row] = margin_W
-            self.memory[fork[0]][row, 0], self.memory[fork[1]][row] = parameters_N, self.memory[shard.roots][row]
+    def take_held(self, weights: Weights, layer: int, shard: Shard) -> None:
+        """Prepares one of a shard's layers."""
+        row = layer - shard.first
+        self._prepare(weights, layer, self.memory[shard.values][row, 0], self.memory.margins(shard.values)[row])
 
     def take_stored(self, weights: Weights, layer: int, version: Block) -> None:
         config, (rank, cut, _) = self.base.config, weights.form
@@ -264,22 +261,18 @@ class Engine:
         if not keeps_optimizer:
             self._optimizer(shard, layer).forget()
 
-    def step(
-        self, weights: Weights, shard: Shard, gradient: Gradient, move: Move, made_at: Block
-    ) -> tuple[np.ndarray, Tally]:
-        """Moves one layer into the shard's spare block, and prepares it. Returns its part of the change's probe.
-
-        The gradient should have been `made_at` those values: the shard's own, or a slow lane's copy.
-        """
+    def step(self, weights: Weights, shard: Shard, gradient: Gradient, move: Move) -> tuple[np.ndarray, Tally]:
+        """Moves one layer into the shard's spare block, and prepares it. Returns its part of the change's probe."""
         layer, row = gradient.layer, gradient.layer - shard.first
         optimizer, momentum_N = self._optimizer(shard, layer), self.memory[shard.momentum][row]
         total_W, total_N = self._added_up(weights.form, gradient)
         change_N = move.change(total_N, optimizer, momentum_N[: len(total_N)])
         (after_2N := self.memory[shard.spare][row])[:] = self.memory[shard.values][row]
         move.apply(change_N, *after_2N[:, : len(change_N)])
-        (margin_W := self.memory.margins(shard.spare)[row])[0] = self.memory.margins(shard.values)[row, 0] + 1
+        age, margin_W = int(self.memory.margins(shard.values)[row, 0]), self.memory.margins(shard.spare)[row]
+        margin_W[0] = age + 1
         self._prepare(weights, layer, after_2N[0], margin_W)
-        tally = margins.tally_of(total_W, int(self.memory.margins(made_at)[row, 0]), weights.block.rows)
+        tally = margins.tally_of(total_W, age, weights.block.rows)
         return self._layers.flat_probe(layer, change_N), tally
 
     def begin_marking(

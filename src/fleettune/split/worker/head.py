@@ -34,7 +34,7 @@ from fleettune.wire.steps import LONGEST_UNSTORED_S, Collect, Order, Outcome, Pa
 TIDY_S = 0.5
 KEEP_S = 10.0
 """How long fixed versions and the engines' sums are kept without use."""
-KEEP_LANES_S, KEEP_SHARD_S = 1800.0, 2 * 86_400.0
+KEEP_WEIGHTS_S, KEEP_SHARD_S = 1800.0, 2 * 86_400.0
 """A shard's optimizer serves the next night too."""
 MARKING_RANK, MARKING_PIECE_S = 2, 0.1
 """Marking comes after steps and devices' measurements."""
@@ -59,7 +59,6 @@ class Status(NamedTuple):
 class SumKey(NamedTuple):
     cluster: str
     replica: int
-    lane: int
     sum: int
 
 
@@ -200,13 +199,13 @@ class Head:
         self._callers -= 1
 
     def _sum(self, key: SumKey) -> OpenSum | None:
-        own = (replica := self._replicas[key.cluster]).lanes[key.lane].sum
+        replica = self._replicas[key.cluster]
+        own = replica.sum
         return own if own and (replica.number, own.id) == (key.replica, key.sum) else None
 
     def _new_sum(self, step: Step, weights: Weights, pace: Pace) -> OpenSum:
         def all_positions() -> int:
-            sums = (lane.sum for each in self._replicas.values() for lane in each.lanes.values() if lane.sum)
-            return sum(each.positions for each in sums)
+            return sum(each.sum.positions for each in self._replicas.values() if each.sum)
 
         return OpenSum(
             id=step.sum,
@@ -247,7 +246,7 @@ class Head:
             if not version.users and now > version.used_at + KEEP_S:
                 self._engines.free(self._versions.pop(name).stored, *version.blocks)
         for replica in (each for each in self._replicas.values() if not each.turn.locked()):
-            if now > replica.used_at + KEEP_LANES_S:
-                replica.drop_lanes()
+            if now > replica.used_at + KEEP_WEIGHTS_S:
+                replica.drop_weights()
             if now > replica.used_at + KEEP_SHARD_S:
                 replica.drop_shard()

@@ -1,11 +1,10 @@
-"""What a worker has of one cluster: each lane's weights and open sum, and the layers that it holds, if any."""
+"""What a worker has of one cluster: its weights and open sum, and the layers that it holds, if any."""
 
 import asyncio
 import math
 import time
-from collections import Counter, defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,7 +13,7 @@ from fleettune.split.worker.engine import Engine, Form, Gradient, Shard, Weights
 from fleettune.split.worker.engines import MOST_TRIES, EngineLost, Engines, all_of
 from fleettune.split.worker.memory import Block
 from fleettune.split.worker.sums import OpenSum, Pace
-from fleettune.wire.steps import Apply, Collect, Drop, Fork, Found, Order, Outcome, Read, Share, Step, Tally
+from fleettune.wire.steps import Apply, Collect, Found, Order, Outcome, Read, Share, Step, Tally
 
 NewSum = Callable[[Step, Weights, Pace], OpenSum]
 
@@ -23,20 +22,13 @@ class Lacking(Exception):
     """The worker does not have what an order needs, or a later order has overtaken it."""
 
 
-@dataclass
-class Lane:
-    weights: Weights | None = None
-    names: dict[int, int] = field(default_factory=dict)
-    """For each layer that is prepared, which weights it has."""
-    sum: OpenSum | None = None
-    pace: Pace = field(default_factory=Pace)
-    collected: list[Gradient] = field(default_factory=list)
-    collect_number: int = -1
-    as_collected: Outcome = field(default_factory=Outcome)
-    """The reply to that `Collect`, which has the passes that are in `collected`."""
-    fork_steps: int = 0
-    fork: tuple[Block, Block] | None = None
-    """A slow lane's copy of the shard's values, and of its optimizer's roots."""
+class Collected(NamedTuple):
+    """What a holder has been brought by the `Collect` of that number."""
+
+    number: int
+    gradients: list[Gradient]
+    reply: Outcome
+    """It has the passes that are in those gradients."""
 
 
 class ReplicaHere:
@@ -45,15 +37,20 @@ class ReplicaHere:
     def __init__(self, engine: Engine, engines: Engines, new_sum: NewSum) -> None:
         self._engine, self._engines, self._memory, self._new_sum = engine, engines, engine.memory, new_sum
         self._layers = engine.base.config.layers - engine.setup.cut
-        self.lanes: dict[int, Lane] = defaultdict(Lane)
+        self.sum: OpenSum | None = None
+        self._weights: Weights | None = None
+        self._names: dict[int, int] = {}
+        """For each layer that is prepared, which weights it has."""
+        self._pace = Pace()
+        self._collected = Collected(-1, [], Outcome())
         self.shard: Shard | None = None
         self.turn = asyncio.Lock()
         self.used_at = time.monotonic()
         self.unread_at = -math.inf
         """When it last took a step, unless the owner has read its layers since."""
         self._unread: set[int] = set()
-        self._latest = Counter[int]()
-        """The number of each lane's latest order. An owner gives a lane's orders one after another."""
+        self._latest = 0
+        """The number of the latest order. An owner gives its orders one after another."""
         self.number = self._founded = self._lineage = self._held_weights = -1
         self._applied, self._as_founded = (-1, Outcome()), Outcome()
 
@@ -63,64 +60,60 @@ class ReplicaHere:
             return await self._read(order)
         async with self.turn:
             if order.replica > self.number:
-                self.drop_lanes()
+                self.drop_weights()
                 self.number, self._founded, self._held_weights = order.replica, -1, -1
-                self._applied, self.unread_at, self._latest = (-1, Outcome()), -math.inf, Counter()
+                self._applied, self.unread_at, self._latest = (-1, Outcome()), -math.inf, 0
             _require(order.replica == self.number and order.number >= self._founded)
             if isinstance(order, Apply) and order.number == self._applied[0]:
                 return self._applied[1]
-            _require(order.number >= self._latest[order.lane])
-            self._latest[order.lane] = order.number
-            self.used_at, lane = time.monotonic(), self.lanes[order.lane]
+            _require(order.number >= self._latest)
+            self._latest = order.number
+            self.used_at = time.monotonic()
             match order:
                 case Step():
-                    self._open(order, lane)
+                    self._open(order)
                 case Found():
                     if order.number > self._founded:
                         await self._found(order)
                     self._holding(order.weights)
                     return self._as_founded
-                case Drop():
-                    self._drop(self.lanes.pop(order.lane))
-                case Fork():
-                    await self._fork(order, lane)
                 case Share() if order.layers:
-                    await self._take(order, lane)
+                    await self._take(order)
                 case Share():
-                    return await self._encode(order, lane)
+                    return await self._encode(order)
                 case Collect():
-                    return await self._collect(order, lane, below)
+                    return await self._collect(order, below)
                 case Apply():
-                    return await self._apply(order, lane)
+                    return await self._apply(order)
             return Outcome()
 
-    def drop_lanes(self) -> None:
-        while self.lanes:
-            self._drop(self.lanes.popitem()[1])
+    def drop_weights(self) -> None:
+        if self.sum:
+            self.sum.release()
+        if self._weights:
+            self._engines.free(self._weights.block)
+        self.sum, self._weights, self._names = None, None, {}
+        self._collected = Collected(-1, [], Outcome())
 
     def drop_shard(self) -> None:
         self._engines.free(*(each for each in self.shard or () if isinstance(each, Block)))
         self.shard = None
 
-    def _drop(self, lane: Lane) -> None:
-        if lane.sum:
-            lane.sum.release()
-        self._engines.free(*(lane.fork or ()), *([lane.weights.block] if lane.weights else ()))
-
-    def _open(self, step: Step, lane: Lane) -> None:
+    def _open(self, step: Step) -> None:
         """Promise 3 on a worker: a sum takes passes only while every layer has the step's weights."""
-        _require([*lane.names.values()] == [step.weights] * self._layers and bool(self._engines.ready))
-        assert lane.weights
-        if not lane.sum or step.sum > lane.sum.id:
-            if lane.sum:
-                lane.sum.release()
-            lane.sum, lane.collected = self._new_sum(step, lane.weights, lane.pace), []
-        _require(lane.sum.id == step.sum and lane.sum.sealed is None)
+        _require([*self._names.values()] == [step.weights] * self._layers and bool(self._engines.ready))
+        assert self._weights
+        if not self.sum or step.sum > self.sum.id:
+            if self.sum:
+                self.sum.release()
+            self.sum = self._new_sum(step, self._weights, self._pace)
+            self._collected = self._collected._replace(gradients=[])
+        _require(self.sum.id == step.sum and self.sum.sealed is None)
 
     async def _found(self, order: Found) -> None:
         count, optimizer, new = len(order.layers), self._engine.optimizer, self._memory.new
         shard, self._founded, self._held_weights = self.shard, order.number, -1
-        self.drop_lanes()
+        self.drop_weights()
         is_same = bool(
             shard and (self._lineage, _layers_of(shard)) == (order.lineage, range(order.first, order.first + count))
         )
@@ -131,7 +124,7 @@ class ReplicaHere:
             shard = self.shard = Shard(
                 order.first, values, spare, new(count, optimizer.layer_floats), roots, covariances
             )
-        weights, run = await self._rewritten(lane := self.lanes[0], order.exact), self._engines.run
+        weights, run = await self._rewritten(order.exact), self._engines.run
         self._lineage = -1
 
         async def take(layer: int) -> Probes:
@@ -141,40 +134,31 @@ class ReplicaHere:
             return probes
 
         self._as_founded = Outcome(probes=await all_of(map(take, _layers_of(shard))))
-        lane.names |= dict.fromkeys(_layers_of(shard), order.weights)
+        self._names |= dict.fromkeys(_layers_of(shard), order.weights)
         self._lineage, self._held_weights = order.lineage, order.weights
 
-    async def _fork(self, order: Fork, lane: Lane) -> None:
-        shard = self._holding(order.weights)
-        if lane.fork and lane.names.get(shard.first) == order.weights:
-            return
-        lane.fork = lane.fork or (self._memory.new(*shard.values.shape), self._memory.new(*shard.roots.shape))
-        weights, lane.names = await self._rewritten(lane, self._form.exact), {}
-        await all_of(self._engines.run(Engine.take_held, weights, each, shard, lane.fork) for each in _layers_of(shard))
-        lane.names, lane.fork_steps = dict.fromkeys(_layers_of(shard), order.weights), shard.steps
-
-    async def _encode(self, order: Share, lane: Lane) -> Outcome:
+    async def _encode(self, order: Share) -> Outcome:
         shard = self._holding()
-        _require(lane.names.get(shard.first) == order.weights)
-        values, rows = lane.fork[0] if lane.fork else shard.values, range(shard.values.shape[0])
+        _require(self._names.get(shard.first) == order.weights)
+        values, rows = shard.values, range(shard.values.shape[0])
         return Outcome(layers=await all_of(self._engines.run(Engine.encode_held, values, x, order.exact) for x in rows))
 
-    async def _take(self, order: Share, lane: Lane) -> None:
+    async def _take(self, order: Share) -> None:
         layers = dict(enumerate(order.layers, order.first))
-        _require(all(lane.names.get(layer, -1) <= order.weights for layer in layers))
-        if any(lane.names.get(layer) != order.weights for layer in layers):
-            weights = await self._rewritten(lane, order.exact)
-            lane.names |= dict.fromkeys(layers, -1)
+        _require(all(self._names.get(layer, -1) <= order.weights for layer in layers))
+        if any(self._names.get(layer) != order.weights for layer in layers):
+            weights = await self._rewritten(order.exact)
+            self._names |= dict.fromkeys(layers, -1)
             await all_of(self._engines.run(Engine.take_encoded, weights, *each) for each in layers.items())
-            lane.names |= dict.fromkeys(layers, order.weights)
+            self._names |= dict.fromkeys(layers, order.weights)
 
-    async def _collect(self, order: Collect, lane: Lane, below: list[Outcome]) -> Outcome:
+    async def _collect(self, order: Collect, below: list[Outcome]) -> Outcome:
         """A worker that had no part in the step adds nothing of its own. A holder keeps what it first collected."""
-        if order.holder and order.number == lane.collect_number:
-            return lane.as_collected
-        _require(lane.weights is not None and (lane.sum is None or lane.sum.id <= order.sum))
-        assert lane.weights
-        sums = await lane.sum.collect({*order.callees[0].passes}) if lane.sum and lane.sum.id == order.sum else []
+        if order.holder and order.number == self._collected.number:
+            return self._collected.reply
+        _require(self._weights is not None and (self.sum is None or self.sum.id <= order.sum))
+        assert self._weights
+        sums = await self.sum.collect({*order.callees[0].passes}) if self.sum and self.sum.id == order.sum else []
         outcome = Outcome(
             summed=[key for each in sums for key in each.passes] + [key for each in below for key in each.summed],
             has_gradient=any(each.has_gradient for each in sums) or any(each.has_gradient for each in below),
@@ -184,39 +168,38 @@ class ReplicaHere:
             for row, layer in enumerate(range(order.first, order.stop))
         ]
         if order.holder:
-            lane.collected, lane.collect_number, lane.as_collected = gradients, order.number, outcome
+            self._collected = Collected(order.number, gradients, outcome)
         elif sums or below:
-            form = lane.weights.form
+            form = self._weights.form
             outcome.layers = await all_of(self._engines.run(Engine.encode_gradient, form, each) for each in gradients)
         return outcome
 
-    async def _apply(self, order: Apply, lane: Lane) -> Outcome:
+    async def _apply(self, order: Apply) -> Outcome:
         shard = self._holding(order.weights)
-        _require(bool(lane.collected) and lane.collect_number == order.collected)
-        _require(sorted(lane.as_collected.summed) == sorted(order.passes))
-        gradients, lane.collected, self._held_weights = lane.collected, [], -1
-        weights = await self._rewritten(usual := self.lanes[0], self._form.exact)
-        usual.names |= dict.fromkeys(_layers_of(shard), -1)
-        stepping = shard._replace(roots=lane.fork[1], steps=lane.fork_steps) if lane.fork else shard
-        made_at = lane.fork[0] if lane.fork else shard.values
+        number, gradients, reply = self._collected
+        _require(bool(gradients) and number == order.collected)
+        _require(sorted(reply.summed) == sorted(order.passes))
+        self._collected, self._held_weights = self._collected._replace(gradients=[]), -1
+        weights = await self._rewritten(self._form.exact)
+        self._names |= dict.fromkeys(_layers_of(shard), -1)
 
         async def step(gradient: Gradient) -> tuple[np.ndarray, Tally]:
             """A lost engine may have half changed that layer's optimizer, which then begins again."""
             for _ in range(MOST_TRIES):
                 try:
-                    given = weights, stepping, gradient, order.move, made_at
+                    given = weights, shard, gradient, order.move
                     return (await self._engines.cores.submit(None, -1, Engine.step, *given))[1]
                 except EngineLost:
                     await self._engines.run(Engine.reset, shard, gradient.layer)
             raise EngineLost
 
         probes, tallies = zip(*await all_of(map(step, gradients)), strict=True)
-        if lane.sum:
-            lane.sum.release()
-        self.shard = shard._replace(values=shard.spare, spare=shard.values, steps=shard.steps + (not order.lane))
+        if self.sum:
+            self.sum.release()
+        self.shard = shard._replace(values=shard.spare, spare=shard.values, steps=shard.steps + 1)
         self._held_weights = order.weights + 1
         self._applied = order.number, Outcome(probe=np.sum(probes, 0).tolist(), tallies=[*tallies])
-        usual.names |= dict.fromkeys(_layers_of(shard), self._held_weights)
+        self._names |= dict.fromkeys(_layers_of(shard), self._held_weights)
         self.unread_at, self._unread = time.monotonic(), {*_layers_of(shard)}
         return self._applied[1]
 
@@ -232,24 +215,24 @@ class ReplicaHere:
 
     @property
     def _form(self) -> Form:
-        if not (weights := self.lanes[0].weights):
+        if not self._weights:
             raise Lacking
-        return weights.form
+        return self._weights.form
 
     def _holding(self, weights: int | None = None) -> Shard:
         if not self.shard or self._held_weights < 0 or weights not in (None, self._held_weights):
             raise Lacking
         return self.shard
 
-    async def _rewritten(self, lane: Lane, exact: bool) -> Weights:
-        """The lane's weights, which are about to change. No pass that is under way at the old ones will count."""
-        if lane.sum:
-            lane.sum.seal(())
-        if not lane.weights:
+    async def _rewritten(self, exact: bool) -> Weights:
+        """Returns the weights, which are about to change. No pass that is under way at the old ones will count."""
+        if self.sum:
+            self.sum.seal(())
+        if not self._weights:
             floats = await self._engines.run(Engine.prepared_floats, form := self._engine.usual._replace(exact=exact))
-            lane.weights = Weights(self._memory.new(self._layers, floats), form)
-        lane.weights = lane.weights._replace(changes=lane.weights.changes + 1)
-        return lane.weights
+            self._weights = Weights(self._memory.new(self._layers, floats), form)
+        self._weights = self._weights._replace(changes=self._weights.changes + 1)
+        return self._weights
 
 
 def _layers_of(shard: Shard) -> range:

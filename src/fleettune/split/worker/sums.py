@@ -49,7 +49,7 @@ def new_number() -> int:
 
 @dataclass
 class Pace:
-    """What a lane's last step was like."""
+    """What a cluster's last step was like."""
 
     positions: int = 0
 

@@ -185,11 +185,11 @@ def _change_each_sum(change):
     from fleettune.split.worker.replicas import ReplicaHere
 
     @wraps(ReplicaHere, "_apply")
-    def _(sound, replica, order, lane):
-        lane.collected = [
-            each._replace(sums=change(each.sums)) if order.weights == 2 else each for each in lane.collected
-        ]
-        return sound(replica, order, lane)
+    def _(sound, replica, order):
+        if order.weights == 2:
+            gradients = replica._collected.gradients
+            gradients[:] = [each._replace(sums=change(each.sums)) for each in gradients]
+        return sound(replica, order)
 
 
 def leave_named_passes_out_of_a_sum():
