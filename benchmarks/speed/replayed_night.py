@@ -122,7 +122,7 @@ def run_round(site: Site, window_s: int) -> dict[str, Any]:
     until(lambda: all(process.poll() is not None for process in replayers), LAST_HAND_IN_S)
     check_devices(site)
     paths = [*site.folder.glob("devices/replayer*/history.jsonl"), *site.folder.glob("real-*/.fleettune/history.jsonl")]
-    counts, spent, times = Counter[str](), Counter[str](), []
+    counts, spent, times, finished_at = Counter[str](), Counter[str](), [], {}
     for path in paths:
         lines = [*map(json.loads, path.read_text().splitlines())]
         is_slow = any(line.get("is_slow") for line in lines)
@@ -133,6 +133,7 @@ def run_round(site: Site, window_s: int) -> dict[str, Any]:
                 sent = line
             elif line["event"] == "acked":
                 counts.update(tokens=sent["tokens"], passes=sent["steps"], acked_real=path.parent.name == ".fleettune")
+                finished_at[path] = line["t"]
                 counts.update(slow_tokens=sent["tokens"] if is_slow else 0)
     for (part, pid), seconds in after.items():
         spent[part] += seconds - before.get((part, pid), 0.0)
@@ -140,6 +141,9 @@ def run_round(site: Site, window_s: int) -> dict[str, Any]:
         "round": json.loads(site.log("open").splitlines()[-1]),
         "counts": counts,
         "seconds": round(max(times) - min(times), 1),
+        "devices_finished_s": {
+            f"{share}%": round(np.percentile([*finished_at.values()], share) - min(times), 1) for share in (10, 50, 90)
+        },
         "tokens_per_s": round(counts["tokens"] / (max(times) - min(times))),
         "cpu_us_a_token": {part: round(1e6 * seconds / counts["tokens"], 2) for part, seconds in spent.items()},
     }
@@ -157,6 +161,7 @@ def run_round(site: Site, window_s: int) -> dict[str, Any]:
 @click.option("--real", default=0, help="Real devices beside them.")
 @click.option("--processes", default=3, help="Of replaying devices.")
 @click.option("--examples", default=50_000, help="Each replaying device's.")
+@click.option("--spread", default=0.0, help="Of the logarithm of that.")
 @click.option("--links", default=True, type=bool, help="Whether they have links, and some are slow or silent.")
 @click.option("--slow", default=0.15, help="The share of scanners that are slow.")
 @click.option("--silent", default=0.02, help="The share of devices that freeze in mid-step.")

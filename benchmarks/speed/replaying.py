@@ -41,7 +41,7 @@ from fleettune.model.codec import Codec, encode, encode_activations
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.heap import keep_freed_memory
 from fleettune.model.recipe import Recipe
-from fleettune.ops.capacity.device_kinds import LINKS, SLOWDOWN
+from fleettune.ops.capacity.device_kinds import LINKS, SIZE_SPREAD, SLOWDOWN
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import read_token
@@ -53,7 +53,7 @@ from fleettune.wire.tensors import SHORT_EXAMPLE, check_stamp
 JOINING_AT_ONCE = 8
 TOKENS, ANSWER = 80, 16
 LENGTHS = {"mean_positions": TOKENS - 1, "mean_answer": ANSWER, "longest": TOKENS}
-SPREAD = 0.2
+DELAY_SPREAD = 0.2
 """Of the logarithm of a call's delay."""
 SILENT_S, SILENT_WITHIN_PASSES = 30.0, 16
 
@@ -96,6 +96,7 @@ class Fleet(NamedTuple):
     histories: Path
     token: pb.Token
     examples: int
+    spread: float
     has_links: bool
     slow: float
     silent: float
@@ -130,7 +131,7 @@ class DelayedLink:
 
     def _cross(self, message: Any) -> None:
         usual_s = self._round_trip_s / 2 + message.ByteSize() * self._byte_s
-        time.sleep(usual_s * self._random.lognormvariate(-(SPREAD**2) / 2, SPREAD))
+        time.sleep(usual_s * self._random.lognormvariate(-(DELAY_SPREAD**2) / 2, DELAY_SPREAD))
 
 
 class ReplayedLeg(Leg):
@@ -186,8 +187,9 @@ class Replayer:
         self._history = fleet.histories / credentials.name / "history.jsonl"
         self._history.parent.mkdir(parents=True)
         self._request = pb.CheckInRequest(kind="replayer", memory_bytes=fleet.recording.memory_bytes, grouping=0)
-        self._request.backlog.CopyFrom(pb.Backlog(total=fleet.examples, **LENGTHS))
-        self._request.fingerprint, self._request.lines.usable, self._failed_legs = BLANK, fleet.examples, 0
+        examples = math.ceil(fleet.examples * random.lognormvariate(-(fleet.spread**2) / 2, fleet.spread))
+        self._request.backlog.CopyFrom(pb.Backlog(total=examples, **LENGTHS))
+        self._request.fingerprint, self._request.lines.usable, self._failed_legs = BLANK, examples, 0
 
     def take_turn(self) -> float | None:
         """Makes one call, and trains any leg that it gets. Returns the time until the next, or None once it is done."""
@@ -203,7 +205,7 @@ class Replayer:
         if not (hello := self._servers.hello()).open:
             return hello.call_again_s
         self._request.round, self._servers.era = hello.round, hello.era
-        self._record("read", position=0, usable=self._fleet.examples, is_slow=self._is_slow)
+        self._record("read", position=0, usable=self._request.backlog.total, is_slow=self._is_slow)
         return 0.0
 
     def _check_in(self) -> float | None:
@@ -282,6 +284,7 @@ async def replay(fleet: Fleet, tasks: list[str], at_once: int, seed: int) -> Non
 @click.option("--task", "tasks", multiple=True, required=True, help="A declared task. Devices take them in turn.")
 @click.option("--devices", default=1000)
 @click.option("--examples", default=3000, help=f"Each device's, of {TOKENS} tokens.")
+@click.option("--spread", default=0.0, help=f"Of the logarithm of that. A workload has {SIZE_SPREAD}.")
 @click.option("--links", default=True, type=bool, help="Without them, no device is slow or silent either.")
 @click.option("--slow", default=0.15, help=f"The share of scanners whose links are {SLOWDOWN} times slower.")
 @click.option("--silent", default=0.02, help=f"The share of devices that freeze in mid-step for {SILENT_S:g} s.")
@@ -294,6 +297,7 @@ def main(
     tasks: tuple[str, ...],
     devices: int,
     examples: int,
+    spread: float,
     links: bool,
     slow: float,
     silent: float,
@@ -307,6 +311,7 @@ def main(
         histories=histories,
         token=read_token(token),
         examples=examples,
+        spread=spread,
         has_links=links,
         slow=slow,
         silent=silent,
