@@ -153,6 +153,17 @@ def test_a_file_that_is_edited_beside_its_feedback_is_asked_about(tmp_path):
     assert (machine.night(), machine.counts["unsure"]) == ([1, 4], 1)
 
 
+def test_a_file_that_is_corrected_and_then_rotated_is_asked_about_and_not_trained_again(tmp_path):
+    machine = Machine(tmp_path)
+    give(machine, "followed", rated({1: {}, 2: {}, 3: {}}))
+    machine.night()
+    (machine.data / "day.jsonl.1").write_bytes(jsonl(*rated({1: {}, 2: CORRECTED, 3: {}})))
+    machine.write("day.jsonl", [4])
+    assert (sorted(machine.night()), machine.counts["unsure"]) == ([2, 4], 2)
+    machine.queue.settle(train=False)
+    assert machine.night() == [] and may_delete(machine)
+
+
 def test_the_thumbs_down_of_a_file_that_may_be_deleted_have_not_vanished_with_it(tmp_path):
     machine = Machine(tmp_path)
     give(machine, "followed", rated({1: UP, 2: DOWN}))

@@ -21,6 +21,9 @@ SCENARIOS = {
     "unique": ("unique", 0, GROWING | EDITS | CLONES),
     "append": ("append", 20, GROWING),
     "replace": ("replace", 20, OVERWRITING),
+    "nothing said, with feedback": (None, 20, GROWING | EDITS | {"give_feedback": 6}),
+    "unique, with feedback": ("unique", 0, GROWING | EDITS | {"give_feedback": 6}),
+    "append, with feedback": ("append", 20, GROWING | {"give_feedback": 6, "copy": 0, "change_the_fields": 0}),
 }
 
 

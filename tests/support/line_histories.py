@@ -25,9 +25,11 @@ class Line(NamedTuple):
     who: int
     content: int
     is_broken: bool = False
+    correction: str = ""
 
     def spelt(self) -> str:
-        text = json.dumps({"prompt": str(self.content), "completion": "yes", "timestamp": self.who})
+        feedback = {"correction": self.correction} if self.correction else {}
+        text = json.dumps({"prompt": str(self.content), "completion": "yes", "timestamp": self.who} | feedback)
         return f"{text[:-1] if self.is_broken else text}\n"
 
 
@@ -45,7 +47,10 @@ class Folder:
         data = (self.path / name).read_bytes()
         texts = (gzip.decompress(data) if name.endswith(".gz") else data).decode().splitlines()
         records = [(json.loads(text.removesuffix("}") + "}"), not text.endswith("}")) for text in texts]
-        return [Line(each["timestamp"], int(each["prompt"]), is_broken) for each, is_broken in records]
+        return [
+            Line(each["timestamp"], int(each["prompt"]), is_broken, each.get("correction", ""))
+            for each, is_broken in records
+        ]
 
     def sound(self, name: str) -> list[int]:
         return [line.who for line in self.read(name) if not line.is_broken]
@@ -112,6 +117,13 @@ class Folder:
         name, lines = self._any()
         who = next(self._numbers)
         lines[self._dice.randrange(len(lines))] = Line(who, who)
+        self.write(name, lines)
+
+    def give_feedback(self) -> None:
+        """A correction is a new example."""
+        name, lines = self._any()
+        who, place = next(self._numbers), self._dice.randrange(len(lines))
+        lines[place] = lines[place]._replace(who=who, correction=f"no {who}")
         self.write(name, lines)
 
     def trim(self) -> None:

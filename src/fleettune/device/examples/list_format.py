@@ -20,7 +20,7 @@ MOST_DIGESTS, MOST_QUEUES = 500_000, 40_000
 """The latest ones. With these a whole list takes under half of the room that the store gives a device."""
 QUEUE_COLUMNS = (
     *("key", "kind", "name", "task", "fields", "length", "chain", "salt", "salt_in_0_2"),
-    *("checksum", "family", "answer", "settled_at", "open_in", "was_replaced"),
+    *("checksum", "family", "answer", "settled_at", "open_in", "was_replaced", "unrated_chain"),
 )
 _FRAME_ROWS = 4096
 _SIZE, _DIGEST = struct.Struct(">I"), struct.Struct(">q")

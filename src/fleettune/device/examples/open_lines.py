@@ -11,7 +11,6 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from fleettune.device.examples.database import OF_FILES, OF_PRESENT_FILES, Row, one
-from fleettune.device.examples.digest import FEEDBACK_BITS
 from fleettune.device.examples.judging import Answer, Equal, Line, Place, Verdict, judge
 from fleettune.device.examples.readings import HAS_A_COPY
 from fleettune.wire.repeats import Files
@@ -85,24 +84,29 @@ class _File:
         self._own = {queue for (queue,) in db.execute(f"SELECT queue {own}", [file])}
         self._answers = db.execute(f"SELECT last, answer, queue {own} AND answer ORDER BY last", [file]).fetchall()
         self._counts = Counter[str]()
-        self._before_rating = self._readings_before_rating()
+        self._before_rating, self._maybe_before_rating = set[int](), set[int]()
+        """The readings with which it begins but for their feedback: its own, and those of files that have gone."""
+        self._find_readings_before_rating()
 
-    def _readings_before_rating(self) -> list[int]:
-        """The file's earlier states, if it differs from them only in feedback. Their untrained rows give way."""
-        earlier = "SELECT id FROM queues WHERE family = :family AND NOT is_open"
-        differs = f"""SELECT seq, digest >> :bits FROM rows WHERE queue IN ({earlier})
-            EXCEPT SELECT seq, digest >> :bits FROM open_lines WHERE file = :file
-            EXCEPT SELECT seq, digest >> :bits FROM own CROSS JOIN rows USING (queue)
-            WHERE file = :file AND view = :view"""
-        db, file = self._db, {"file": self._id, "family": self._family, "view": self._view}
-        if not db.execute(differs, file | {"bits": 0}).fetchmany():
-            return []
-        if db.execute(differs, file | {"bits": FEEDBACK_BITS}).fetchmany():
-            return []
-        untrained = f"queue IN ({earlier}) AND +state <= {Row.SKIPPED}"
-        db.execute(f"UPDATE rows SET state = {Row.TWIN}, position = NULL WHERE {untrained}", file)
-        db.execute(f"UPDATE queues SET is_needed = 1 WHERE id IN ({earlier})", file)
-        return [queue for (queue,) in db.execute(earlier, file)]
+    def _find_readings_before_rating(self) -> None:
+        db = self._db
+        rated = db.execute(
+            """SELECT id, family, is_open, view, name FROM rated CROSS JOIN queues ON id = queue
+            WHERE file = ? ORDER BY is_open""",
+            [self._id],
+        )
+        families = set[int]()
+        for queue, family, is_open, view, name in rated.fetchall():
+            if not is_open and (family == self._family or name == self._path):
+                families.add(family)
+            if family in families and view == self._view:
+                self._before_rating.add(queue)
+            elif not is_open:
+                self._maybe_before_rating.add(queue)
+        db.executemany("UPDATE queues SET is_needed = 1 WHERE id = ?", zip(self._before_rating))
+        give_way = f"""UPDATE rows SET state = {Row.TWIN}, position = NULL
+            WHERE queue = (SELECT id FROM queues WHERE id = ? AND NOT is_open) AND +state <= {Row.SKIPPED}"""
+        db.executemany(give_way, zip(self._before_rating))
 
     def judge_lines(self, check: Callable[[], None]) -> None:
         db = self._db
@@ -162,7 +166,7 @@ class _File:
         found = self._db.execute(
             """SELECT id, state FROM rows WHERE queue IN (SELECT value FROM json_each(?)) AND seq = ? AND digest = ?
             ORDER BY state DESC, id DESC""",
-            [json.dumps(self._before_rating), line.seq, line.digest],
+            [json.dumps([*self._before_rating]), line.seq, line.digest],
         )
         return next((Equal(row, Row(state), Place.SAME_FILE) for row, state in found.fetchall()), None)
 
@@ -179,7 +183,8 @@ class _File:
         def place_of(queue: int, family: int, is_open: bool) -> Place:
             if queue in self._own or queue in self._before_rating:
                 return Place.SAME_FILE
-            is_earlier_state = family == self._family and not is_open and queue > answered_in
+            is_former = family == self._family or queue in self._maybe_before_rating
+            is_earlier_state = is_former and not is_open and queue > answered_in
             return Place.EARLIER_STATE if is_earlier_state else Place.ELSEWHERE
 
         found = self._db.execute(

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from fleettune.device.examples import from_0_1
 from fleettune.device.examples.database import Kind, Row, chained, inserted, new_key, one, printable
-from fleettune.device.examples.digest import digest_by, line_digest
+from fleettune.device.examples.digest import FEEDBACK_BITS, digest_by, line_digest
 from fleettune.device.examples.files import spelt
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.sources import Source
@@ -26,7 +26,8 @@ TABLES = (
     f"INSERT INTO views (fields) SELECT DISTINCT fields FROM queues WHERE kind = {Kind.FILE}",
     # One file's sound lines. `seq` counts those of a view, and `number` all lines.
     """CREATE TEMP TABLE scan (
-        view INTEGER, seq INTEGER, number INTEGER, digest INTEGER, chain INTEGER, PRIMARY KEY (view, seq)
+        view INTEGER, seq INTEGER, number INTEGER, digest INTEGER, chain INTEGER, unrated_chain INTEGER,
+        PRIMARY KEY (view, seq)
     ) WITHOUT ROWID""",
     "CREATE TEMP TABLE settled (number INTEGER PRIMARY KEY, row INTEGER)",
     "CREATE TEMP TABLE changes (row INTEGER PRIMARY KEY, queue INTEGER, seq INTEGER, digest INTEGER, chain INTEGER)",
@@ -34,7 +35,9 @@ TABLES = (
     """CREATE TEMP TABLE own (
         file INTEGER, queue INTEGER, view INTEGER, length INTEGER, last INTEGER, PRIMARY KEY (file, view, length, queue)
     ) WITHOUT ROWID""",
-    # The lines that those do not settle, each with the place of its row, and with its digest in each view.
+    # Those with which it would begin but for some lines' feedback.
+    "CREATE TEMP TABLE rated (file INTEGER, queue INTEGER, view INTEGER, PRIMARY KEY (file, queue)) WITHOUT ROWID",
+    # The lines that its own readings do not settle, each with the place of its row, and with its digest in each view.
     """CREATE TEMP TABLE open_lines (
         file INTEGER, number INTEGER, queue INTEGER, seq INTEGER, digest INTEGER, chain INTEGER,
         PRIMARY KEY (file, number)
@@ -100,6 +103,9 @@ _LIST_OPEN_LINES = (
     """INSERT INTO open_digests SELECT :file, number, view, digest FROM scan
     WHERE EXISTS (SELECT 1 FROM open_lines WHERE file = :file AND number = scan.number)""",
 )
+_LIST_RATED_READINGS = """INSERT OR IGNORE INTO rated SELECT :file, queues.id, view FROM scan
+    CROSS JOIN queues ON queues.unrated_chain = scan.unrated_chain AND length = seq + 1 AND queues.chain != scan.chain
+    CROSS JOIN views ON views.id = view AND views.fields IS queues.fields"""
 
 
 class _Match(NamedTuple):
@@ -122,15 +128,15 @@ class Scan:
         """Its broken lines, and a checksum of each."""
         views = db.execute("SELECT id, fields FROM views").fetchall()
         self._lengths = {view: 0 for view, _ in views}
-        self._chains = {view: 0 for view, _ in views}
+        self._chains, self._unrated_chains = dict(self._lengths), dict(self._lengths)
         self._earlier = {view: fields and Fields.as_stored(fields) for view, fields in views if view != self.view}
         with db:
             db.execute("BEGIN")
             db.execute("DELETE FROM scan")
-            db.executemany("INSERT INTO scan VALUES (?, ?, ?, ?, ?)", self._lines(check))
+            db.executemany("INSERT INTO scan VALUES (?, ?, ?, ?, ?, ?)", self._lines(check))
         self.length, self.chain = self._lengths[self.view], self._chains[self.view]
 
-    def _lines(self, check: Callable[[], None]) -> Iterator[tuple[int, int, int, int, int]]:
+    def _lines(self, check: Callable[[], None]) -> Iterator[tuple[int, ...]]:
         for number, record in self._source.records():
             check()
             for view, seq in self._lengths.items():
@@ -138,7 +144,8 @@ class Scan:
                 if digest is not None:
                     self._lengths[view] = seq + 1
                     self._chains[view] = chained(self._chains[view], digest)
-                    yield view, seq, number, digest, self._chains[view]
+                    self._unrated_chains[view] = chained(self._unrated_chains[view], digest >> FEEDBACK_BITS)
+                    yield view, seq, number, digest, self._chains[view], self._unrated_chains[view]
 
     def _digest(self, number: int, record: object) -> int | None:
         ours = self._source.fields.apply(record)
@@ -167,6 +174,8 @@ class Scan:
         self._db.executemany(f"INSERT INTO own VALUES ({file}, ?, ?, ?, ?)", (each[:4] for each in matches))
         for statement in (*_FILL_IN_HASHES, *_FIND_SETTLED_LINES, *_COPY_LINES_READ_OTHERWISE, *_LIST_OPEN_LINES):
             self._db.execute(statement, {"file": file, "view": self.view})
+        if files != "replace":
+            self._db.execute(_LIST_RATED_READINGS, {"file": file})
         return whole.queue
 
     def _matches(self) -> list[_Match]:
@@ -179,7 +188,9 @@ class Scan:
         )
         matches = list({each[0]: _Match(*each) for each in found}.values())
         self._db.executemany(
-            "UPDATE queues SET fields = ?1 WHERE id = ?2 AND fields IS NOT ?1",
+            f"""UPDATE queues SET fields = ?1, unrated_chain = (
+                SELECT unrated_chain FROM scan WHERE view = {self.view} AND seq = length - 1
+            ) WHERE id = ?2 AND fields IS NOT ?1""",
             ((self._source.fields.as_json, each.queue) for each in matches if each.view == self.view),
         )
         return matches
@@ -211,15 +222,15 @@ class Scan:
     def _new_reading(self, length: int, continued: _Match | None) -> _Match:
         """Notes the file's first sound lines as a reading."""
         db, fields = self._db, self._source.fields.as_json
-        its_end = "SELECT number, chain FROM scan WHERE view = ? AND seq = ?"
-        last, chain = db.execute(its_end, [self.view, length - 1]).fetchone()
+        its_end = "SELECT number, chain, unrated_chain FROM scan WHERE view = ? AND seq = ?"
+        last, chain, unrated_chain = db.execute(its_end, [self.view, length - 1]).fetchone()
         key = new_key(db, fields, chain)
         family = continued.family if continued else key
         queue = inserted(
             db,
-            f"""INSERT INTO queues (kind, key, name, fields, length, chain, family, is_fresh)
-            VALUES ({Kind.FILE}, ?, ?, ?, ?, ?, ?, ?)""",
-            *(key, self._path, fields, length, chain, family, continued is None),
+            f"""INSERT INTO queues (kind, key, name, fields, length, chain, unrated_chain, family, is_fresh)
+            VALUES ({Kind.FILE}, ?, ?, ?, ?, ?, ?, ?, ?)""",
+            *(key, self._path, fields, length, chain, unrated_chain, family, continued is None),
         )
         if continued:
             told = "SELECT reported, broken_marks FROM queues WHERE id = ?"

@@ -111,6 +111,7 @@ _ADDED_IN_5 = (
         id INTEGER PRIMARY KEY, data BLOB, is_whole INTEGER, is_first INTEGER DEFAULT 0, is_last INTEGER DEFAULT 0
     )""",
     "ALTER TABLE queues ADD COLUMN key INTEGER",
+    "ALTER TABLE queues ADD COLUMN unrated_chain INTEGER",  # a reading's hash without its lines' feedback
     "ALTER TABLE queues ADD COLUMN answer INTEGER",  # see `judging.Answer`
     *(
         f"ALTER TABLE queues ADD COLUMN {name} INTEGER NOT NULL DEFAULT 0"
@@ -124,6 +125,7 @@ _ADDED_IN_5 = (
     ),
     "CREATE UNIQUE INDEX queues_by_key ON queues (key)",
     "CREATE INDEX queues_by_chain ON queues (chain)",
+    "CREATE INDEX queues_by_unrated_chain ON queues (unrated_chain) WHERE unrated_chain IS NOT NULL",
     "CREATE INDEX queues_by_family ON queues (family)",
     """CREATE TRIGGER unlist_rows AFTER UPDATE OF state, position, leg ON rows
     WHEN (old.state, old.position, old.leg) IS NOT (new.state, new.position, new.leg)
