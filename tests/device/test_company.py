@@ -185,3 +185,19 @@ async def test_a_slow_device_of_a_small_cluster_is_taught_its_own_labels(tmp_pat
         await asyncio.gather(start(servers, "slow", notes(COMMON | OWN, 160, 7)), *nights)
         share = await share_right(servers, OWN)
     assert share >= 0.75
+
+
+async def test_a_slow_device_of_a_larger_cluster_is_taught_its_own_labels(tmp_path, monkeypatch):
+    """Bug 2170. The device is called slow, and is never late, so it could finish long before the others."""
+    monkeypatch.setattr(
+        "fleettune.split.slot.Slot.turnaround_s", property(lambda slot: 1.0 if slot.ticket.device == "slow" else 0.01)
+    )
+    quick = [f"quick{number}" for number in range(9)]
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=8, discover_tasks=False, quorum=3)
+        await servers.open_round(["slow", *quick], window_s=36_000)
+        nights = [start(servers, name, notes(COMMON, 200, seed)) for seed, name in enumerate(quick)]
+        await asyncio.gather(start(servers, "slow", notes(COMMON | OWN, 200, 17)), *nights)
+        share = await share_right(servers, OWN)
+        assert servers.ledger.state.devices["slow"].is_slow
+    assert share >= 0.75

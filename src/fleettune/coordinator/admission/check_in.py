@@ -316,7 +316,7 @@ class CheckInService:
         elif load.devices > MIXED_DEVICES and 2 * left <= own:
             examples = max(examples, closing_pass_examples(left, company.stored, load, recipe.batch))
         if device.is_slow:
-            examples = slow_pass_examples(examples, left, recipe.batch)
+            examples = slow_pass_examples(examples, left, load, recipe.batch)
         plan = self._planner.plan(request.memory_bytes, backlog, math.ceil(examples), device.is_slow)
         largest = self._planner.largest_pass(request.memory_bytes, backlog, request.fitting_answers)
         usual = pass_examples(mean := max(1, int(load.mean)), mean, load._replace(trained=0), recipe.batch)

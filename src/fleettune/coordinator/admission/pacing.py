@@ -72,9 +72,13 @@ def pass_examples(own: int, left: int, load: Load, batch: int) -> float:
     return max(1, min(max(own / passes, left / passes_left), batch, left))
 
 
-def slow_pass_examples(usual: float, left: int, batch: int) -> float:
-    """A slow device's pass has what it would have given in the steps that it misses, so that it keeps up."""
-    return min(SLOW_STEPS * usual, batch, left)
+def slow_pass_examples(usual: float, left: int, load: Load, batch: int) -> float:
+    """A slow device makes up for the steps that it has missed, with passes of up to `SLOW_STEPS` usual ones.
+
+    It never gets ahead of its cluster, whose later steps would unteach what only it knows.
+    """
+    passes_left = max(_passes_of_new_work(load) * (1 - load.trained / max(load.examples, 1)), 1)
+    return min(max(left / passes_left, usual), SLOW_STEPS * usual, batch, left)
 
 
 def closing_pass_examples(left: int, stored: int, load: Load, batch: int) -> float:
