@@ -9,7 +9,7 @@ import operator
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Coroutine
-from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext, suppress
 from typing import Any, NoReturn, TypeVar
 
 import psutil
@@ -158,12 +158,16 @@ class SplitServer:
 
     @asynccontextmanager
     async def admit(self, device: str, call: calls.Call) -> AsyncIterator[None]:
-        """A tensor is read only from a device whose slot has already paid for it."""
+        """A tensor is read only from a device that has a slot, and in its turn unless a step is waiting for it."""
+        turn: AbstractAsyncContextManager[None] = nullcontext()
         if call in (calls.FORWARD, calls.BACKWARD):
-            self._slot_of(device)
+            slot = self._slot_of(device)
+            if call is calls.FORWARD or not slot.owes_gradient:
+                turn = self.pool.uploads.turn(slot)
         elif call is calls.PREDICT:
             self.evaluator.session_of(device)
-        yield
+        async with turn:
+            yield
 
     def has_business(self, device: str) -> bool:
         return device in self.pool.slots
@@ -189,6 +193,7 @@ class SplitServer:
 
     async def forward(self, device: str, request: pb.ForwardRequest) -> pb.ForwardReply:
         slot = self._begun_slot_of(device)
+        self.pool.uploads.note_read(slot)
 
         def accept() -> Coroutine[Any, Any, pb.ForwardReply]:
             work = slot.check_forward(request, self._context.token_limit)
@@ -196,6 +201,7 @@ class SplitServer:
                 raise Refused(Reason.MALFORMED, "the activations are not of the size that the lengths give")
             if slot.receipt.steps and self._context.stopping.is_set():  # unstored ones may go with their aggregator
                 raise Refused(Reason.OVER_TICKET, "this server is stopping, so the leg may only close")
+            self.pool.charge(slot, len(work.hidden))
             return self._ending_on_a_lie(slot, slot.predict(work, request.is_repeat))
 
         return await slot.once(request, accept)

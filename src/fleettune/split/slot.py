@@ -120,6 +120,11 @@ class Slot:
         return self.waiting.arrived_at if self.waiting else math.inf
 
     @property
+    def owes_gradient(self) -> bool:
+        """Whether a step is waiting for it."""
+        return self._in_flight is not None and not self._in_flight.gradient.done()
+
+    @property
     def working(self) -> bool:
         return self._reply is not None and not self._reply.done()
 
