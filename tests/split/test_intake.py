@@ -58,6 +58,22 @@ async def test_slow_passes_go_forward_first_and_then_those_that_have_waited_long
     assert taken(opened([newer, slow, older])) == [slow, older, newer]
 
 
+async def test_a_leg_in_haste_goes_before_one_that_has_waited_a_little_longer():
+    much_older, older, hasty = leg(QUICK_S), leg(QUICK_S), leg(QUICK_S)
+    hasty.ticket.haste = 3
+    for slot, waited_s in (much_older, 4000), (older, 2000), (hasty, 1000):
+        slot.waiting.arrived_at -= waited_s
+    assert taken(opened([older, hasty, much_older])) == [much_older, hasty, older]
+
+
+async def test_a_device_that_is_new_to_a_server_is_as_slow_as_its_owner_says_but_is_never_kept_out_for_that():
+    step = a_step(quick_s=QUICK_S, patience_s=SLOW_S / 2)
+    for said_s, is_slow in (0, False), (SLOW_S, False), (SLOW_S / 10, True):
+        slot = Slot(pb.Ticket())
+        slot.hear(step, LegProgress(1, 0, 0, said_s), lambda _: None)
+        assert slot.is_slow == is_slow
+
+
 async def test_a_pass_that_is_too_slow_for_a_step_waits_for_a_more_patient_one():
     slow = leg(100)
     impatient = opened([slow], patience_s=139)

@@ -330,7 +330,8 @@ class Stepper:
         by_server, named = defaultdict(list), Counter[int]()
         for each in legs:
             leg = each.leg
-            progress = LegProgress(leg.number, each.counted, leg.stored_steps)
+            turnaround_s = self.pace.turnaround_s(leg.assignment.device)
+            progress = LegProgress(leg.number, each.counted, leg.stored_steps, turnaround_s)
             by_server[leg.assignment.server, leg.assignment.server_boot].append(progress)
         alive = self._workers.roster.alive() if by_server else []
         for server in alive:

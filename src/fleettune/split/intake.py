@@ -41,7 +41,8 @@ class Intake:
         for slot in sorted(slots, key=attrgetter("moved_at")):
             if not (slot.waiting or slot.is_closing or slot.is_slow):
                 self._awaited[slot] = slot.moved_at + step.patience_for(0.0)
-        for slot in sorted((each for each in slots if each.waiting), key=attrgetter("waiting_since")):
+        waiting = (slot for slot in slots if slot.waiting)
+        for slot in sorted(waiting, key=lambda slot: -slot.urgency(self._opened_at)):
             self.notice(slot)
 
     def notice(self, slot: Slot) -> None:

@@ -116,10 +116,6 @@ class Slot:
         return self._receipts[min(self._progress.stored, self.steps)]
 
     @property
-    def waiting_since(self) -> float:
-        return self.waiting.arrived_at if self.waiting else math.inf
-
-    @property
     def owes_gradient(self) -> bool:
         """Whether a step is waiting for it."""
         return self._in_flight is not None and not self._in_flight.gradient.done()
@@ -201,10 +197,15 @@ class Slot:
         return self.receipt
 
     def hear(self, step: Step, progress: LegProgress, tell_step: Callable[["Slot"], None]) -> bool:
-        """A step has named this leg. False if it or a later one has already: an order can come twice, or late."""
+        """A step has named this leg. False if it or a later one has already: an order can come twice, or late.
+
+        A device that is new here is taken to be as slow as it was elsewhere, unless that would keep it out.
+        """
         if self._is_over or (step.replica, step.number) <= self._latest_step:
             return False
         self._latest_step = step.replica, step.number
+        if progress.turnaround_s and not self.turnarounds_s and step.admits(progress.turnaround_s):
+            self.turnarounds_s.append(progress.turnaround_s)
         self._progress, self._tell_step, self._quick_s = progress, tell_step, step.quick_s
         self._listed_until, self.looks_unlisted = time.monotonic() + UNLISTED_S, 0
         self._listed.set()
@@ -277,6 +278,10 @@ class Slot:
         self._receipts.append(receipt)
         self._in_flight, self._tries = None, 0
         return counted
+
+    def urgency(self, now: float) -> float:
+        """How long its pass has waited. That counts for more if its device has more to get through than others."""
+        return (now - self.waiting.arrived_at) * (self.ticket.haste or 1.0) if self.waiting else 0.0
 
     def is_queued(self, now: float) -> bool:
         """Its first pass is waiting or may soon come, or a later one has found no room in a step.

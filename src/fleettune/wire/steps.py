@@ -53,6 +53,8 @@ class LegProgress(Struct, array_like=True, gc=False):
     """Its passes that the replica has taken in. A worker that has answered more must have them done again."""
     stored: int
     """Those of them that are in a published version."""
+    turnaround_s: float = 0.0
+    """Its device's, for a split server that has yet to time it. 0 if the owner does not know it either."""
 
 
 class Callee(Struct, array_like=True):
