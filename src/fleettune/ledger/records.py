@@ -246,6 +246,8 @@ class NewCluster(msgspec.Struct, frozen=True, array_like=True):
     parent: str | None
     more_centres: list[bytes] = []
     check: CensusCheck | None = None
+    groups: list[bytes] = []
+    """The centres of the groups that the check joined."""
 
 
 class Regroup(Record, frozen=True):

@@ -158,6 +158,8 @@ class Cluster(Versions):
     kept_rules: tuple[str, ...] = ()
     answer_set: AnswerSet | None = None
     """If it was declared as a labelling task."""
+    groups: list[bytes] = []
+    """The centres of the groups that its check joined, with more noise. They show which answers its task has."""
 
 
 class Taught(Struct, frozen=True, array_like=True, gc=False):

@@ -2115,6 +2115,7 @@ class Centres(_message.Message):
     IS_CHECK_FIELD_NUMBER: _builtins.int
     CHECKED_FIELD_NUMBER: _builtins.int
     ANSWER_SETS_FIELD_NUMBER: _builtins.int
+    GROUPS_FIELD_NUMBER: _builtins.int
     grouping: _builtins.int
     is_check: _builtins.bool
     """a sighting's evidence is to count the answers that the device shares with each centre"""
@@ -2148,6 +2149,8 @@ class Centres(_message.Message):
     def answer_sets(self) -> _containers.RepeatedCompositeFieldContainer[Global___AnswerSet]:
         """of each cluster that trains only declared labelling tasks"""
 
+    @_builtins.property
+    def groups(self) -> _containers.RepeatedCompositeFieldContainer[Global___GroupCentres]: ...
     def __init__(
         self,
         *,
@@ -2161,14 +2164,41 @@ class Centres(_message.Message):
         is_check: _builtins.bool = ...,
         checked: _abc.Iterable[_builtins.str] | None = ...,
         answer_sets: _abc.Iterable[Global___AnswerSet] | None = ...,
+        groups: _abc.Iterable[Global___GroupCentres] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer_sets", b"answer_sets", "centres", b"centres", "checked", b"checked", "clusters", b"clusters", "founded_at", b"founded_at", "grouping", b"grouping", "heirs", b"heirs", "is_check", b"is_check", "labels", b"labels", "released", b"released"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer_sets", b"answer_sets", "centres", b"centres", "checked", b"checked", "clusters", b"clusters", "founded_at", b"founded_at", "grouping", b"grouping", "groups", b"groups", "heirs", b"heirs", "is_check", b"is_check", "labels", b"labels", "released", b"released"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Centres: _TypeAlias = Centres  # noqa: Y015
+
+@_typing.final
+class GroupCentres(_message.Message):
+    """The centres of the small groups of devices that a checked census joined into one task."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    CENTRE_FIELD_NUMBER: _builtins.int
+    CENTRES_FIELD_NUMBER: _builtins.int
+    centre: _builtins.int
+    """the index of that task's centre"""
+    @_builtins.property
+    def centres(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]: ...
+    def __init__(
+        self,
+        *,
+        centre: _builtins.int = ...,
+        centres: _abc.Iterable[_builtins.bytes] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["centre", b"centre", "centres", b"centres"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GroupCentres: _TypeAlias = GroupCentres  # noqa: Y015
 
 @_typing.final
 class AnswerSet(_message.Message):
