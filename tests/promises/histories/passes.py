@@ -1,7 +1,7 @@
 """Each pass, as its device, its split server and the ledger tell of it. The ids are those of docs/promises.md."""
 
 from collections import Counter, defaultdict
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from statistics import median_high, median_low
 
 from tests.promises.histories.safety import Breaches
@@ -201,11 +201,15 @@ def gradients_meet_their_weights(record: Record) -> Breaches:
 
 
 def no_step_is_overtaken(record: Record) -> Breaches:
-    """G7: turns are numbered as they begin, so a step that has one below an earlier step's met earlier weights."""
-    latest = Counter[tuple[str, int]]()
+    """G7: turns are numbered as they begin, so one that is stored after a higher one had met earlier weights.
+
+    A replay's passes step nothing, and are stored at once.
+    """
+    latest, replays = Counter[tuple[str, int]](), record.replays()
     for line in record.replica_updates():
-        key = line["cluster"], line["replica"]
-        for turns in line.get("turns", []):
-            if min(turns) <= latest[key]:
-                yield f"{line['update']} steps on a gradient of earlier weights"
-            latest[key] = max(latest[key], *turns)
+        key, steps = (line["cluster"], line["replica"]), line.get("turns", [])
+        named = {turn for part in line["legs"] if part["leg"] not in replays for turn in part["steps"]}
+        is_in_order = all(max(earlier) < min(later) for earlier, later in pairwise(steps))
+        if not is_in_order or any(turn < latest[key] for turn in named):
+            yield f"{line['update']} steps on a gradient of earlier weights"
+        latest[key] = max([latest[key], *named])
