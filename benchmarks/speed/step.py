@@ -18,12 +18,13 @@ import click
 import numpy as np
 
 from fleettune.model import kernels
-from fleettune.model.adapter import initial_adapter
+from fleettune.model.adapter import initial_adapter, of_layers
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.codec import Codec, decode, encode
 from fleettune.model.footprint import server_flops
 from fleettune.model.heap import keep_freed_memory
+from fleettune.model.muon import flatten
 from fleettune.model.server_half import Pass, ServerHalf, blank_adapter
 
 PROMPT, ANSWER, RANK = 64, 16, 32
@@ -41,12 +42,12 @@ def stepper(
     half = template.at(prepared_LP := kernels.fastest.empty(layers, template.prepared_floats))
     shapes = (layout.positions, half.width), (layout.answer_positions, half.width)
     hidden, gradient = (encode(random.standard_normal(x, np.float32), Codec.INT8) for x in shapes)
-    factors = [x.ravel() for (layer, _), pair in initial_adapter(base.config, RANK).items() if layer for x in pair]
-    weights = np.concatenate(factors)
-    weights += 0.01 * random.standard_normal(len(weights), np.float32)
-    for layer, parameters_N in enumerate(np.split(weights, layers)):
-        template.prepare(layer, parameters_N, prepared_LP[layer])
-    total = kernels.fastest.empty(1, len(weights))[0]
+    adapter = initial_adapter(base.config, RANK)
+    for layer, prepared_P in enumerate(prepared_LP):
+        parameters_N = flatten(of_layers(adapter, range(layer + 1, layer + 2)))
+        parameters_N += 0.01 * random.standard_normal(len(parameters_N), np.float32)
+        template.prepare(layer, parameters_N, prepared_P)
+    total = kernels.fastest.empty(layers, template.layer_floats).ravel()
     together = together or max(1, half.group_positions // layout.positions)
     sizes = [min(together, passes - first) for first in range(0, passes, together)]
 
