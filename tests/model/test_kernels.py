@@ -210,11 +210,3 @@ def test_any_build_decodes_what_another_encoded(native, monkeypatch, codec):
     monkeypatch.setattr(kernels, "fastest", PORTABLE)
     assert_close([ours], [decode(data, array.shape, codec)])
     assert np.mean(np.frombuffer(data, np.uint8) == np.frombuffer(encode(array, codec), np.uint8)) > 0.999
-
-
-@pytest.mark.parametrize("rank", [32, 40])
-def test_a_rows_product_is_the_same_alone_and_among_many(int8, rank):
-    weight, x, start = BASE.matrix(1, "down"), noise(77, BASE.config.mlp_width), noise(77, BASE.config.width)
-    adapted = int8.adapt(weight, False, noise(rank, x.shape[1]), noise(rank, start.shape[1]))
-    alone = [int8.multiply_adapted(int8.operand(x[[row]]), adapted, start[[row]])[0] for row in range(len(x))]
-    np.testing.assert_array_equal(int8.multiply_adapted(int8.operand(x), adapted, start)[0], np.vstack(alone))

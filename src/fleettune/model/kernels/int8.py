@@ -17,7 +17,7 @@ from fleettune.model.kernels.portable import ACTIVATIONS, BLOCK, Operand, Outer
 from fleettune.model.weights import Weight, widen
 from fleettune.progress import note_progress
 
-_THIN = 32  # as in int8.h
+_THIN = 32  # as in products.h
 _RUN = 512  # of the head's rows: their logits stay in the cache, and their weights share a scale
 _CANDIDATES = 8
 

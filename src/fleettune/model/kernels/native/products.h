@@ -3,6 +3,8 @@
 
 #include "int8.h"
 
+#define THIN 32 /* a thin matrix's columns are padded to a multiple of this */
+
 KERNEL(operand, "rw") {
     const Matrix x = arguments[0], out = arguments[1];
     REQUIRE(is_operand(out, x.rows, x.columns));
