@@ -5,7 +5,12 @@ from click.testing import CliRunner
 
 from fleettune.device.training import fingerprint
 from fleettune.errors import UserError
-from fleettune.lab.leakage import commands, eavesdropper, fingerprint_attack
+from fleettune.lab.leakage import commands, curious_server, eavesdropper, fingerprint_attack
+from fleettune.model.base import BaseModel
+from fleettune.model.codec import Codec
+from fleettune.model.tokens import Encoded
+from tests.support.families import FAMILIES, random_model
+from tests.support.models import random_examples
 
 
 def leakage(path, *options, attack="server"):
@@ -52,3 +57,11 @@ def test_the_attack_wins_if_noise_is_drawn_afresh_every_night(secrets, monkeypat
     monkeypatch.setattr(fingerprint_attack, "SIZES", [1])
     monkeypatch.setattr(fingerprint, "replace_file", lambda *_: None)
     assert leakage(secrets, "--trials", "240", attack="fingerprints")[0]["right"] > 0.7
+
+
+@pytest.mark.parametrize("family", ["lfm2", "qwen 3.5"])
+def test_text_is_rebuilt_behind_a_mixer_that_carries_a_state(tmp_path, family):
+    """Candidates that were tried one after another in one sequence would spoil each other, and hide the leak."""
+    base = BaseModel(random_model(tmp_path, **FAMILIES[family]))
+    examples = [Encoded(ids.tolist(), 1, False) for ids, _ in random_examples(base.config, 4, lengths=(8, 12))]
+    assert curious_server.leakage_at(1, base, examples, Codec.INT8).prompt_tokens == 1

@@ -8,11 +8,13 @@ layers stay those of the version that it was handed, which the server has.
 import numpy as np
 import torch
 
-from fleettune.lab.scoring.heldout import load_model
-from fleettune.model.adapter import Adapter, of_layers
+from fleettune.model import kernels
+from fleettune.model.adapter import Adapter
 from fleettune.model.arrays import Floats, Indices
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
+from fleettune.model.projection import Start
+from fleettune.model.stack import Stack
 
 PROBE_ROWS, PROBE_LENGTH = 512, 48
 CANDIDATES_UP_TO = (24, *range(256, 4097, 256))  # tried in these instalments, likeliest first
@@ -24,13 +26,8 @@ class Eavesdropper:
 
     def __init__(self, base: BaseModel, version: Adapter, cut: int) -> None:
         self._base = base
-        self._model = load_model(base.folder).requires_grad_(False)
-        self._head_VD = self._model.get_output_embeddings().weight
-        self._layers = self._model.get_decoder()
-        self._layers.layers, self._layers.norm = self._layers.layers[:cut], torch.nn.Identity()
-        for key, (a_RI, b_RO) in of_layers(version, range(cut)).items():
-            name, rows, _ = base.config.place(*key)
-            self._model.get_submodule(name).weight[rows].add_(torch.from_numpy(b_RO.T @ a_RI))
+        self._head_VD = torch.from_numpy(base.head.read(0, base.config.vocab))
+        self._layers = Stack(Start(base, version, rank=1), range(cut), kernels.for_model(base.config))
         self._probe_DV = self._fit_probe()
 
     def rebuild(self, layout: Layout, hidden_TD: Floats, mean_row_AD: Floats, gradient_AD: Floats) -> list[Indices]:
@@ -38,7 +35,6 @@ class Eavesdropper:
         label_rows_AD = torch.from_numpy(mean_row_AD - len(gradient_AD) * gradient_AD)
         completions = torch.cdist(label_rows_AD, self._head_VD).argmin(dim=1).split(layout.answers)
         examples = []
-        hidden_TD = hidden_TD / self._base.config.stream_scale
         for own_TD, completion in zip(torch.tensor(hidden_TD).split(layout.lengths), completions, strict=True):
             prompt: list[int] = []
             for seen_D in own_TD[: len(own_TD) - len(completion) + 1]:
@@ -50,9 +46,9 @@ class Eavesdropper:
         """A linear guess at the token behind an activation, fitted on random tokens. It only orders the search."""
         seeded = torch.Generator().manual_seed(0)
         ids_BT = torch.randint(self._base.config.vocab, (PROBE_ROWS, PROBE_LENGTH), generator=seeded)
-        outputs = [self._layers(input_ids=ids, use_cache=False).last_hidden_state for ids in ids_BT.split(16)]
-        hidden_ND = _unit(torch.cat(outputs).flatten(0, 1))
-        embedding_VD = self._layers.embed_tokens.weight
+        layout = Layout((PROBE_LENGTH,) * 16, (1,) * 16)
+        hidden_ND = _unit(torch.cat([self._through_layers(ids.flatten(), layout) for ids in ids_BT.split(16)]))
+        embedding_VD = torch.from_numpy(self._base.embedding.read(0, self._base.config.vocab))
         targets_VD = _unit(embedding_VD - embedding_VD.mean(dim=0))
         gram_DD = hidden_ND.T @ hidden_ND + torch.eye(hidden_ND.shape[1])
         return torch.linalg.solve(gram_DD, hidden_ND.T @ targets_VD[ids_BT.flatten()]) @ targets_VD.T
@@ -68,12 +64,14 @@ class Eavesdropper:
         return int(order_V[distances.argmin()])
 
     def _activations(self, prefix: list[int], candidates_C: torch.Tensor) -> torch.Tensor:
-        """One pass for all candidates: each sits in the same place, and attends only to the prefix and itself."""
+        """One pass for all candidates, as examples that share the prefix."""
+        count, length = len(candidates_C), len(prefix) + 1
+        layout = Layout((length,) * count, (1,) * count, (0, *(len(prefix),) * (count - 1)))
         ids_T = torch.cat([torch.tensor(prefix, dtype=torch.long), candidates_C])
-        places_T = torch.arange(len(ids_T)).clamp(max=len(prefix))
-        visible_TT = (places_T[:, None] > places_T) | torch.eye(len(ids_T), dtype=torch.bool)
-        output = self._layers(ids_T[None], visible_TT[None, None], places_T[None], use_cache=False)
-        return output.last_hidden_state[0, len(prefix) :]
+        return self._through_layers(ids_T, layout)[len(prefix) :]
+
+    def _through_layers(self, ids_T: torch.Tensor, layout: Layout) -> torch.Tensor:
+        return torch.from_numpy(self._layers.forward(self._base.embed(ids_T.numpy()), layout, keep_graph=False)[0])
 
 
 def _unit(rows_ND: torch.Tensor) -> torch.Tensor:
