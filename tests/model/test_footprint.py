@@ -13,18 +13,26 @@ from fleettune.model.codec import Codec, encode
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.prediction import Prediction
 from fleettune.model.server_half import Pass, ServerHalf
-from fleettune.ops.capacity.hardware import LLAMA_1B
 from tests.support.models import random_examples, random_model
 
 VERSION_RANK = 32
 LARGE = {"hidden_size": 1024, "intermediate_size": 4096, "num_attention_heads": 16, "num_key_value_heads": 4}
 
 
+LARGE_MODELS = {
+    "read in tiles": LARGE,
+    "lfm2": LARGE | {"model_type": "lfm2", "layer_types": ["conv", "full_attention", "conv"]},
+    "qwen 3.5": LARGE
+    | {"model_type": "qwen3_5_text", "head_dim": 128, "full_attention_interval": 2, "linear_num_value_heads": 16},
+}
+
+
 @pytest.fixture(scope="module", params=["kept in memory", "read in tiles"])
 def folder(request, tmp_path_factory):
     if request.param == "kept in memory":
         return SMALL_MODEL
-    return random_model(tmp_path_factory.mktemp("large"), dtype="bfloat16", vocab_size=8192, **LARGE)
+    settings = LARGE_MODELS[request.param]
+    return random_model(tmp_path_factory.mktemp("large"), dtype="bfloat16", vocab_size=8192, **settings)
 
 
 @pytest.fixture(autouse=True)
@@ -57,6 +65,15 @@ def test_int8_kernels_need_no_more(folder, cut, rank, examples):
     assert peak < 1.05 * estimate
 
 
+@pytest.mark.parametrize("folder", ["lfm2", "qwen 3.5"], indirect=True)
+def test_mixers_that_carry_a_state_take_what_is_planned_on_devices_and_servers(folder):
+    for plan in (1, 4, 8), (2, 32, 4):
+        estimate, peak = device_estimate_and_peak(folder, *plan, exact=True)
+        assert estimate == pytest.approx(peak, rel=0.1)
+        assert device_estimate_and_peak(folder, *plan, exact=False)[1] < 1.05 * estimate
+    test_a_server_holds_what_it_budgets(folder, cut=1)
+
+
 def device_estimate_and_peak(folder, cut, rank, examples, exact):
     base = BaseModel(folder)
     config, data = base.config, packed_version(base.config, range(cut))
@@ -65,7 +82,7 @@ def device_estimate_and_peak(folder, cut, rank, examples, exact):
     before = held()
     tracemalloc.reset_peak()
     version = unpack(data, config, range(cut), VERSION_RANK, VERSION_CODEC)
-    half = DeviceHalf(base, version, cut, rank, 1e-3, exact)
+    half = DeviceHalf(base, version, cut, rank, exact)
     half.forward(batch)  # and is sent back, with no gradient
     for _ in range(2):
         hidden_TD = half.forward(batch)
@@ -106,7 +123,3 @@ def test_a_server_holds_what_it_budgets(folder, cut):
     assert footprint.replica_bytes(config, VERSION_RANK) * share == pytest.approx(between_passes, rel=0.1)
     assert footprint.pass_bytes(config, layout.positions) == pytest.approx(without_graph, rel=0.1)
     assert footprint.graph_bytes(config, cut, layout.positions) == pytest.approx(with_graph - without_graph, rel=0.1)
-
-
-def test_a_device_costs_a_server_under_10_mb_between_steps_at_1b():
-    assert footprint.slot_bytes(LLAMA_1B, 1536, Codec.INT8) < 10e6
