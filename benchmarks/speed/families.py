@@ -56,6 +56,18 @@ SHAPES = {
     "ministral-3-3b": shape("ministral3", layers=26, width=3072, mlp=9216, heads=(32, 8), vocab=131_072),
     "olmo-3-7b": shape("olmo3", layers=32, width=4096, mlp=11_008, heads=(32, 32), vocab=100_278),
     "gemma-3-4b": shape("gemma3_text", layers=34, width=2560, mlp=10_240, heads=(8, 4), vocab=262_208),
+    "lfm2-350m": shape(
+        "lfm2", layers=16, width=1024, mlp=6656, heads=(16, 8), vocab=65_536,
+        layer_types=["conv", "conv", "full_attention", "conv", "conv"],
+    ),
+    "lfm2-1.2b": shape(
+        "lfm2", layers=16, width=2048, mlp=12_288, heads=(32, 8), vocab=65_536,
+        layer_types=["conv", "conv", "full_attention", "conv", "conv"],
+    ),
+    "qwen3.5-0.8b": shape(
+        "qwen3_5_text", layers=24, width=1024, mlp=3584, heads=(8, 2), vocab=248_320, linear_num_value_heads=16
+    ),
+    "qwen3.5-4b": shape("qwen3_5_text", layers=32, width=2560, mlp=9216, heads=(16, 4), vocab=248_320),
 }  # fmt: skip
 
 
