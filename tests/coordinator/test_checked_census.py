@@ -10,6 +10,7 @@ from fleettune.coordinator.clusters import checking, founding
 from fleettune.coordinator.clusters.clustering import FEWEST_TO_DISCOVER, centres_message
 from fleettune.coordinator.clusters.fingerprints import Report, Sighting, Witness
 from fleettune.coordinator.clusters.regrouping import Regrouper, awaits_callers
+from fleettune.coordinator.clusters.stored_centres import CentreCache, noisier
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
 from fleettune.device.training.gradient import labels_of
@@ -39,6 +40,25 @@ def test_like_labelling_tasks_each_get_one_cluster_on_the_first_night(tasks, fav
     assert waiting <= 0.02 * (waiting + night.trained.total())
 
 
+@pytest.mark.parametrize("favour", [0.0, 0.8], ids=["even labels", "two favourites on each device"])
+def test_a_labelling_task_that_turns_up_after_the_census_waits_until_it_is_declared(favour):
+    fleet, dice = first_night.__wrapped__(TASKS[:2], favour)[0], Random(8)
+    days = {f"{task}{row}": labelled(task, 120, dice, favour) for task in TASKS for row in range(6)}
+    night = fleet.night(days)
+    assert [*night.unplaced] == [name for name in days if name.startswith("trip")]
+    assert sorted(night.trained.values()) == [720, 720] and len(fleet.state.centres) == 2
+    declare(fleet, "trip", labelled("trip", 100, dice))
+    assert fleet.night(days).trained == night.trained | {("trip", "c3"): 720}
+
+
+def test_a_checked_clusters_groups_are_stored_with_more_noise_and_handed_out_without():
+    fleet, cache, own = Fleet(), CentreCache(), first_night(TASKS, 0.0)[0].state.clusters["c1"]
+    record = records.Regroup(0, {}, [records.NewCluster(own.centres[0], None, groups=own.groups)], "")
+    fleet.write(cache.to_store(record, fleet.state))
+    assert fleet.state.clusters["c1"].groups == list(map(noisier, own.groups)) != own.groups
+    assert centres_message(cache.restored(fleet.state)).groups[0].centres == own.groups
+
+
 def test_the_ledger_has_what_each_cluster_was_checked_by():
     checks = [each.check for each in first_night(TASKS, 0.0)[0].state.clusters.values()]
     assert len(checks) == len(TASKS) and all(each.devices > 25 and each.odds <= checking.APART for each in checks)
@@ -61,7 +81,7 @@ def test_a_later_census_adds_no_centre_to_a_checked_cluster():
 
 def test_work_that_fits_two_checked_clusters_waits_until_they_have_releases():
     centres = centres_message(first_night(TASKS, 0.0)[0].state)
-    centres.centres[1] = centres.centres[0]
+    centres.centres[1], centres.groups[1].centres[:] = centres.centres[0], centres.groups[0].centres
     task = next(task for task, cluster in first_night(TASKS, 0.0)[1].trained if cluster == "c1")
     day = labelled(task, 100, Random(2))
     assert set(SimulatedDevice(day, 0).chooser.clusters(centres)) == {""}
@@ -109,7 +129,7 @@ def test_depots_whose_favourite_answers_pair_in_opposite_ways_are_no_twins():
         for row in range(8):
             sent = wire.encode(dice.normal(400 * depot_D, wire.noise(400)), 400)
             witnesses[f"{depot}.{row}"] = witness(6)._replace(fingerprint=sent)
-    fleet.state.is_checking = True
+    fleet.state.is_checking, fleet.state.proposed = True, [wire.encode_centre(task_D)]
     assert len(founding.judge(fleet.state, witnesses, [], 2, [list(witnesses)]).record.founded) == 1
 
 

@@ -20,6 +20,7 @@ def regroup(state: State, record: Regroup) -> str | None:
     for new in record.founded:
         cluster = _branch(state, new.parent)
         cluster.centres, cluster.check = [new.centre, *new.more_centres], new.check
+        cluster.groups = new.groups
     return None
 
 
@@ -41,7 +42,7 @@ def declare(state: State, record: Declare) -> str | None:
         cluster = _branch(state, record.parent)
     cluster.centres = [record.centre, *(centre for centre in cluster.centres if centre in taken)]
     cluster.label, cluster.is_declared, cluster.ended, cluster.into = record.label, True, False, ""
-    cluster.answer_set = record.answer_set
+    cluster.answer_set, cluster.groups = record.answer_set, []
     for each in (state.clusters[name] for name in state.centres if state.clusters[name] is not cluster):
         first, *others = each.centres
         each.centres = [first, *(c for c in others if c not in freed and (c in taken or not each.is_declared))]

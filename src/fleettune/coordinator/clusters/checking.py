@@ -37,6 +37,8 @@ class Task(NamedTuple):
     centre: bytes
     odds: float
     """The log-odds that it is one task with the likeliest other."""
+    groups: list[int]
+    """The indices of the groups that it joins."""
 
     @property
     def is_firm(self) -> bool:
@@ -98,7 +100,15 @@ def tasks_of(groups: Sequence[list[str]], witnesses: Mapping[str, Witness]) -> l
         words.pop(joined)
         words[kept] = _word_of(members[kept], said, examples)
     centres = [even_centre(points_of(group, witnesses)) for group in members]
-    tasks = [Task(group, centres[row], float(odds_TT[row].max())) for row, group in enumerate(members)]
+    tasks = [
+        Task(
+            devices=group,
+            centre=centres[row],
+            odds=float(odds_TT[row].max()),
+            groups=np.flatnonzero(owned[row]).tolist(),
+        )
+        for row, group in enumerate(members)
+    ]
     return sorted(tasks, key=lambda task: -sum(examples[name] for name in task.devices))
 
 

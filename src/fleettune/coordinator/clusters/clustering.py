@@ -47,6 +47,8 @@ def centres_message(state: State) -> pb.Centres:
     labels = {label: name for label, name in heirs.items() if name in state.centres}
     released = [name for name in state.centres if state.clusters[name].released.weights]
     founded_at = {name: each.founded_at for name, each in state.clusters.items() if state.heir(name) in state.centres}
+    owned = enumerate(centres[: len(centres) - len(state.proposed)])
+    groups = {each.centres[0]: each.groups for each in state.clusters.values() if each.groups}
     return pb.Centres(
         grouping=state.grouping,
         centres=centres,
@@ -58,6 +60,7 @@ def centres_message(state: State) -> pb.Centres:
         checked=[name for name in state.centres if state.clusters[name].check],
         heirs={name: state.heir(name) for name in founded_at if name not in state.centres},
         answer_sets=_answer_sets(state),
+        groups=[pb.GroupCentres(centre=at, centres=groups[each]) for at, each in owned if each in groups],
     )
 
 

@@ -42,6 +42,7 @@ class _Task:
     """Of its cluster, unless that is to be founded."""
     founders: list[str] = field(default_factory=list)
     check: CensusCheck | None = None
+    groups: list[bytes] = field(default_factory=list)
 
 
 def judge(
@@ -57,7 +58,7 @@ def judge(
     Any witness has then rejected its own fingerprint, which is left out: that centre would refuse its own founder.
     In a check, `groups` has the devices of each proposed centre.
     """
-    tasks = _checked(groups, witnesses, quorum) if is_checking(state) else _weighed(state, witnesses, quorum)
+    tasks = _checked(state, groups, witnesses, quorum) if is_checking(state) else _weighed(state, witnesses, quorum)
     if fingerprints and not tasks:
         unweighed = {*fingerprints} - {each.fingerprint for each in witnesses.values()}
         tasks.append(_Task([centre_of(distinct(unweighed)) if unweighed else PLACEHOLDER]))
@@ -65,7 +66,13 @@ def judge(
     tasks = _within_the_limit(state, tasks)
     kept = {task.name: task.centres for task in tasks if task.name and task.centres != state.centres[task.name]}
     founded = [
-        NewCluster(task.centres[0], parent_for(state, task.centres), task.centres[1:], task.check)
+        NewCluster(
+            centre=task.centres[0],
+            parent=parent_for(state, task.centres),
+            more_centres=task.centres[1:],
+            check=task.check,
+            groups=task.groups,
+        )
         for task in tasks
         if not task.name
     ]
@@ -73,12 +80,13 @@ def judge(
     return Founding(Regroup(state.grouping, kept, founded, _why(len(founded), len(founders))), founders)
 
 
-def _checked(groups: Sequence[list[str]], witnesses: Mapping[str, Witness], quorum: int) -> list[_Task]:
+def _checked(state: State, groups: Sequence[list[str]], witnesses: Mapping[str, Witness], quorum: int) -> list[_Task]:
     tasks = list[_Task]()
     for task in checking.tasks_of(groups, witnesses):
         examples = _examples({name: witnesses[name] for name in task.devices})
         if not tasks or (task.is_firm and len(task.devices) >= quorum and examples >= ENOUGH_EXAMPLES):
-            tasks.append(_Task([task.centre], founders=task.devices, check=CensusCheck(len(task.devices), task.odds)))
+            check, centres = CensusCheck(len(task.devices), task.odds), [state.proposed[at] for at in task.groups]
+            tasks.append(_Task([task.centre], founders=task.devices, check=check, groups=centres))
     return tasks
 
 
@@ -185,7 +193,7 @@ def _twins_of(state: State, tasks: Sequence[_Task], fingerprints: Mapping[str, b
         if len(sides) == 2 and min(map(len, sides)) >= quorum and state.retired_centres.isdisjoint(task.centres):
             old_P = wire.decode_centres(task.centres)[0, wire.PAIRING]
             other_P, own_P = sorted((mean_of(side, wire.PAIRING) for side in sides), key=lambda each: each @ old_P)
-            found.append(_Task(_paired(task.centres, other_P), founders=members))
+            found.append(_Task(_paired(task.centres, other_P), founders=members, groups=task.groups))
             task.centres = _paired(task.centres, own_P)
     return found
 

@@ -60,7 +60,8 @@ class CentreCache:
             record,
             kept={name: hidden(centres) for name, centres in record.kept.items()},
             founded=[
-                replace(x, centre=hidden([x.centre])[0], more_centres=hidden(x.more_centres)) for x in record.founded
+                replace(x, centre=hidden([x.centre])[0], more_centres=hidden(x.more_centres), groups=hidden(x.groups))
+                for x in record.founded
             ],
             proposed=hidden(record.proposed, _hash),
         )
@@ -74,7 +75,10 @@ class CentreCache:
         def real(stand_ins: Sequence[bytes]) -> list[bytes]:
             return [self._centres.get(each, each) for each in stand_ins]
 
-        clusters = {name: replace(each, centres=real(each.centres)) for name, each in state.clusters.items()}
+        clusters = {
+            name: replace(each, centres=real(each.centres), groups=real(each.groups))
+            for name, each in state.clusters.items()
+        }
         return replace(state, clusters=clusters, proposed=real(state.proposed))
 
     async def share(self, bus: Bus, state: State) -> NoReturn:
@@ -87,7 +91,10 @@ class CentreCache:
                 self._has_news.clear()
                 told = self._centres
             except TimeoutError:
-                self._keep(told := {x: self._centres[x] for _, x in state.all_centres if x in self._centres})
+                in_use = [centre for _, centre in state.all_centres]
+                in_use += [centre for cluster in state.clusters.values() for centre in cluster.groups]
+                told = {each: self._centres[each] for each in in_use if each in self._centres}
+                self._keep(told)
             if told and state.round.open:
                 await bus.publish(SUBJECT, msgspec.msgpack.encode(told))
 

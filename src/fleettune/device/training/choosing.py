@@ -12,7 +12,7 @@ from fleettune.device.training.evidence import evidence
 from fleettune.device.training.gradient import Sketcher, labels_of
 from fleettune.device.training.likeness import Likeness, misfits, nearest_to_each
 from fleettune.device.training.runs import SHORTEST, Run, runs_of, sorted_stretches
-from fleettune.device.training.sharing import check_odds, shared_answers
+from fleettune.device.training.sharing import WORST_MISFIT, check_odds, group_credits, shared_answers
 from fleettune.device.training.voting import Ballots
 from fleettune.device.training.wording import are_quotes
 from fleettune.model.batch import Tokens
@@ -233,8 +233,6 @@ class Chooser:
         evidence_C = self._evidence(start, stop, centres_CD, blurs_C)
         rows = slice(start, stop, 1 + (stop - start) // wire.MOST_EXAMPLES)
         sample = self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C
-        gives = answer_sets.verdicts(self._labels_E[self._different(start, stop)], centres.answer_sets)
-        lacking = [name for name in gives if not gives[name]]
         said_C = evidence_C
         if centres.is_check:  # answers that quote their prompts are a depot's own, so none need be shared
             said_C = check_odds(evidence_C, 0 if self._are_quotes(start, stop) else shared_answers(*sample))
@@ -247,10 +245,11 @@ class Chooser:
         odds = {name: float(wire.pooled(evidence_C[names_C == name])) for name in names}
         most = max(odds.values())
         likely = [name for name in names if odds[name] >= most - DOUBT]
-        fits = misfits(*sample) if names[1:] else np.zeros(len(names_C))
+        misfits_C, gives = self._fits(start, stop, centres)
+        lacking = [name for name in gives if not gives[name]]
 
         def fittest(among: list[str]) -> tuple[str, list[str]]:
-            tied = _fitting_best(among, names_C, centres_CD, fits)
+            tied = _fitting_best(among, names_C, centres_CD, misfits_C)
             return nearest_cluster(self._likeness(run, range(*run[:2])), centres, tied) if tied[1:] else tied[0], tied
 
         best, tied = fittest(likely)
@@ -275,6 +274,21 @@ class Chooser:
             odds=most,
             gives_its_answers=gives.get(best),
         )
+
+    def _fits(self, start: int, stop: int, centres: pb.Centres) -> tuple[np.ndarray, dict[str, bool]]:
+        """Each cluster's centre's misfit, and whether these rows give a cluster's answers, wherever that is known."""
+        rows = slice(start, stop, 1 + (stop - start) // wire.MOST_EXAMPLES)
+        sample, names_C = (self._forms_EF[rows], self._labels_E[rows]), np.array(centres.clusters)
+        owned = [centre for centre, name in zip(centres.centres, names_C, strict=True) if name]
+        misfits_C = np.full(len(names_C), np.inf)
+        misfits_C[names_C != ""] = misfits(*sample, wire.decode_centres(owned), wire.blurs(owned))
+        gives = answer_sets.verdicts(self._labels_E[self._different(start, stop)], centres.answer_sets)
+        if centres.groups and not self._are_quotes(start, stop):
+            misfits_C -= group_credits(*sample, centres)
+            is_checked_C = np.isin(range(len(names_C)), [each.centre for each in centres.groups])
+            may_fit = names_C[~is_checked_C | (misfits_C <= WORST_MISFIT)]
+            gives |= {name: False for name in centres.clusters if name not in may_fit}
+        return misfits_C, gives
 
     def _evidence(self, start: int, stop: int, centres_CD: np.ndarray, blurs_C: np.ndarray) -> np.ndarray:
         """C. Copies of an example may be the task's nature or only this device's, so the better reading counts.

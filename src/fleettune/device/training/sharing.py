@@ -1,4 +1,4 @@
-"""Whether a centre is made of a run's own answers: log-odds, in nats. A large fleet's first census is checked by it.
+"""Whether a centre is made of a run's own answers: log-odds, in nats. It checks a first census, and later work.
 
 Two labelling tasks can look alike in every way but one, which is that they have no label in common. The hash of a label
 that is not in a centre points its way only by chance, whatever the model and the text, so that can be tested.
@@ -10,6 +10,7 @@ import numpy as np
 from fleettune.device.training.evidence import ONE_ANSWER
 from fleettune.device.training.gradient import label_directions
 from fleettune.wire import fingerprint as wire
+from fleettune.wire import fleet_pb2 as pb
 
 FAVOURITES_K = np.array([1, 2, 4, 9, 25, 70, 200, 2000])
 """The number of answers that may make up most of a centre. The last stands for free text."""
@@ -17,6 +18,8 @@ CONCENTRATIONS_K = np.array([0.75, 0.66, 0.76, 0.8, 0.9, 1, 1, 1]) / FAVOURITES_
 """For each, how often two of its examples then have the same answer."""
 FEWEST_ANSWERS = 60
 """A task is taken to have at least so many, since a depot may never see most of them."""
+UNSEEN_FOR_EACH_RARE = 6
+"""A depot that has only some of its task's labels lacks about so many for each that it has once."""
 UNLIKELY = -5.0
 """The log-odds that a task's centre is made of three times the answers that the task seems to have."""
 TASKS_APART = 0.15
@@ -26,11 +29,27 @@ TRUST = 0.8
 MOST_SKETCHED = 9
 """Among more favourites than this, the sketch of one cannot be made out."""
 USUAL_WEIGHT, USUAL_RANGE = 0.4, (-15, 3)
+MISFIT_WEIGHT = 0.1
+"""A misfit counts for less than shared answers, since it takes a depot's labels for a fair draw of its task's."""
+WORST_MISFIT = 70.0
+"""Beyond it, work is not of a checked cluster's task. Most other tasks' runs are beyond it, and few of its own."""
 
 
 def check_odds(evidence_C: np.ndarray, shared_C: np.ndarray | float) -> np.ndarray:
     """C: what a device says of each centre in a check. Its usual evidence takes like tasks for one, so counts less."""
     return USUAL_WEIGHT * evidence_C.clip(*USUAL_RANGE) + shared_C
+
+
+def group_credits(forms_EF: np.ndarray, labels_E: np.ndarray, centres: pb.Centres) -> np.ndarray:
+    """C: what comes off each centre's misfit for the answers that a run shares with the groups that made it.
+
+    One centre blends all of its task's answers, and each group's shows a few of them clearly.
+    """
+    credits_C = np.zeros(len(centres.centres))
+    for groups in centres.groups:
+        odds_G = shared_answers(forms_EF, labels_E, wire.decode_centres(groups.centres), wire.blurs(groups.centres))
+        credits_C[groups.centre] = odds_G.clip(-wire.MOST_EVIDENCE, wire.MOST_EVIDENCE).sum() / MISFIT_WEIGHT
+    return credits_C
 
 
 def shared_answers(
@@ -53,7 +72,7 @@ def shared_answers(
     purities_CK[:, FAVOURITES_K > MOST_SKETCHED] = 0
     by_sketch_CKL = _by_direction(centres_CD[:, wire.ANSWERS] - mean_A, sketches_LA - mean_A, purities_CK)
 
-    answers = max(_answers_in_the_task(counts_L), FEWEST_ANSWERS)
+    answers = _answers_in_the_task(counts_L)
     chances_K1 = np.minimum(0.95, FAVOURITES_K / answers)[:, None]  # that one of the run's answers is a favourite
     odds_CK = np.log1p(chances_K1 * np.expm1(by_hash_CKL + by_sketch_CKL)).sum(axis=2)
     return np.logaddexp.reduce(weights_CK + odds_CK + np.where(3 * answers < FAVOURITES_K, UNLIKELY, 0), axis=1)
@@ -72,6 +91,11 @@ def _by_direction(centres_CW: np.ndarray, answers_LW: np.ndarray, purities_CK: n
 
 
 def _answers_in_the_task(counts_L: np.ndarray) -> float:
-    """Chao's estimate, from how many of the run's answers it has once and twice."""
+    """Chao's estimate, from how many of the run's answers it has once and twice.
+
+    That is too low for a depot that has only some of the labels, whose task was then cut in two.
+    """
     once, twice = np.sum(counts_L == 1), np.sum(counts_L == 2)
-    return float(len(counts_L) + once * (once - 1) / (2 * (twice + 1)))
+    by_chao = len(counts_L) + once * (once - 1) / (2 * (twice + 1))
+    if_skewed = np.clip(len(counts_L) + UNSEEN_FOR_EACH_RARE * once, FEWEST_ANSWERS, 2 * FEWEST_ANSWERS)
+    return float(max(by_chao, if_skewed))
