@@ -79,3 +79,12 @@ async def test_a_retired_task_is_not_brought_back_beside_the_noisy_cluster_of_it
     found_noisy_chats(fleet)
     with pytest.raises(UserError, match="`fleettune retire c4`"):
         await declare(fleet, "chat", tmp_path)
+
+
+async def test_a_labelling_task_takes_over_a_checked_cluster_only_once_the_operator_has_named_it(fleet, tmp_path):
+    """Another labelling task would look just as like it."""
+    fleet.state.clusters["c1"].check = records.CensusCheck(40, -9.0)
+    with pytest.raises(UserError, match=r"`fleettune name c1 damage`.*--apart"):
+        await declare(fleet, "damage", tmp_path)
+    fleet.write(records.NameCluster("c1", "damage"))
+    assert await declare(fleet, "damage", tmp_path) == "c1" and fleet.state.clusters["c1"].answer_set

@@ -283,7 +283,7 @@ class Chooser:
         misfits_C = np.full(len(names_C), np.inf)
         misfits_C[names_C != ""] = misfits(*sample, wire.decode_centres(owned), wire.blurs(owned))
         gives = answer_sets.verdicts(self._labels_E[self._different(start, stop)], centres.answer_sets)
-        if centres.groups and not self._are_quotes(start, stop):
+        if centres.groups and stop - start >= wire.TELLING and not self._are_quotes(start, stop):
             misfits_C -= group_credits(*sample, centres)
             is_checked_C = np.isin(range(len(names_C)), [each.centre for each in centres.groups])
             may_fit = names_C[~is_checked_C | (misfits_C <= WORST_MISFIT)]

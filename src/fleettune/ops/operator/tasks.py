@@ -68,6 +68,12 @@ async def declare(
     named = next((name for name, cluster in state.clusters.items() if cluster.label == label), None)
     unnamed = {} if is_apart else _unnamed(state)
     cluster = named or _nearest(mean_D, unnamed, wire.NEAR_DECLARED)
+    if cluster and not named and answer_set and state.clusters[cluster].check:
+        raise UserError(
+            f"{cluster} does work like this, but only you can tell whether it has these labels: `fleettune evaluate "
+            f"{path} --task {cluster}` shows whether it has learnt them. If so, `fleettune name {cluster} {label}` and "
+            "run this again. If not, add --apart."
+        )
     if adapter and named:
         raise UserError(f"{label} has an adapter already: `fleettune retire {label}`, and choose another name.")
     if adapter and cluster:
