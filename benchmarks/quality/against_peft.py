@@ -18,7 +18,7 @@ import click
 import numpy as np
 import torch
 from peft import LoraConfig, get_peft_model
-from transformers import get_linear_schedule_with_warmup
+from transformers import AutoModelForCausalLM, get_linear_schedule_with_warmup
 
 from benchmarks.nights import checks, fleettune, night_of
 from benchmarks.robustness.latecomers import read
@@ -28,6 +28,7 @@ from fleettune.model import hub
 from fleettune.model.tokens import Encoded, Encoder
 
 SKEW, DECLARED = 0.1, 100
+STEPS_A_LINE = 10
 Pair = tuple[str, str]
 Figures = dict[str, object]
 
@@ -71,14 +72,17 @@ def pooled(out: Path, base: Path, examples: list[Encoded], rate: float) -> tuple
     torch.manual_seed(0)
     method = Method()
     settings = LoraConfig(r=method.rank, lora_alpha=2 * method.rank, target_modules="all-linear")
-    model = get_peft_model(load_model(base).bfloat16(), settings)
+    model = get_peft_model(AutoModelForCausalLM.from_pretrained(base, dtype=torch.bfloat16), settings)
     trained = [each for each in model.parameters() if each.requires_grad]
     batches = torch.randperm(len(examples)).split(method.batch(len(examples)))
     optimizer = torch.optim.AdamW(trained, rate, method.betas, weight_decay=method.weight_decay, fused=True)
     schedule = get_linear_schedule_with_warmup(optimizer, round(method.warm_up * len(batches)), len(batches))
-    for batch in batches:
+    for step, batch in enumerate(batches):
         logits_AV, labels_A = answer_logits(model, [examples[index] for index in batch])
-        torch.nn.functional.cross_entropy(logits_AV.float(), labels_A).backward()
+        loss = torch.nn.functional.cross_entropy(logits_AV.float(), labels_A)
+        loss.backward()
+        if step % STEPS_A_LINE == 0:
+            print(f"PEFT at {rate}: step {step} of {len(batches)}, loss {loss.item():.2f}", file=sys.stderr)
         torch.nn.utils.clip_grad_norm_(trained, method.clip)
         optimizer.step()
         schedule.step()
@@ -104,7 +108,7 @@ def judged(path: Path, train: Callable[[], tuple[Path, Figures]], base: Path, te
 @click.option("--model", type=Path, default="ibm-granite/granite-4.0-350m")
 @click.option("--devices", default=20)
 @click.option("--examples", default=4000, help="In all.")
-@click.option("--rate", "rates", multiple=True, default=[0.0005, 0.001, 0.002], help="PEFT's.")
+@click.option("--rate", "rates", multiple=True, default=[0.0001, 0.0002, 0.0005], help="PEFT's.")
 @click.option("--only", type=click.Choice(["night", "peft"]))
 @click.option("--seed", default=0)
 def main(

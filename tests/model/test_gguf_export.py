@@ -9,6 +9,7 @@ import pytest
 import torch
 from gguf import GGUFReader
 from peft import PeftModel
+from safetensors.torch import load_file, save_file
 from tokenizers import AddedToken, Tokenizer, models, pre_tokenizers, processors, trainers
 from transformers import AutoTokenizer
 
@@ -49,7 +50,20 @@ MODELS["llama 3"] = {"rope_parameters": LLAMA_3_ROPE | {"rope_theta": 500.0}}
 
 @pytest.mark.parametrize("name", MODELS)
 def test_llama_cpp_agrees_with_peft(tmp_path, name):
-    base = model_with_a_tokenizer(tmp_path / "base", **MODELS[name])
+    assert_llama_cpp_agrees_with_peft(model_with_a_tokenizer(tmp_path / "base", **MODELS[name]), tmp_path)
+
+
+@pytest.mark.parametrize("dtype", ["bfloat16", "float32"])
+def test_llama_cpp_agrees_with_peft_where_activations_are_too_large_for_float16(tmp_path, dtype):
+    """As in granite-4.0-350m. llama.cpp rounds a product's input to the type of its matrix."""
+    base = model_with_a_tokenizer(tmp_path / "base", dtype=dtype)
+    tensors = {name: values.clone() for name, values in load_file(base.folder / "model.safetensors").items()}
+    tensors["model.layers.1.mlp.up_proj.weight"] *= 1e5
+    save_file(tensors, base.folder / "model.safetensors", {"format": "pt"})
+    assert_llama_cpp_agrees_with_peft(base, tmp_path)
+
+
+def assert_llama_cpp_agrees_with_peft(base, tmp_path):
     export_base(base, tmp_path / "base.gguf")
     export_peft(random_adapter(base.config, 4), base.config, tmp_path / "peft")
     export_gguf(tmp_path / "peft", base.config, tmp_path / "adapter.gguf")

@@ -7,7 +7,7 @@ import os
 import re
 from collections.abc import Mapping
 from contextlib import closing
-from itertools import chain, product
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +16,7 @@ import numpy as np
 
 from fleettune.errors import UserError
 from fleettune.model.architectures import yarn_gain
+from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.config import LLAMA_MATRICES, ModelConfig, model_settings
 from fleettune.model.gguf_mixers import add_mixers, delta_net_values, key_heads_by_layer, known_name
@@ -151,18 +152,22 @@ def _write(
     stored = {name.replace(config.trunk, "model", 1): weight for name, weight in stored.items()}
     for name, values in made.items():
         writer.add_tensor_info(name, values.shape, values.dtype, values.nbytes)
+    types = dict[str, gguf.GGMLQuantizationType]()
     for name, weight in stored.items():
-        dtype, shape = np.dtype(np.float16 if len(weight.shape) == 2 else np.float32), _shape(weight)
         own_name = names.get_name(known_name(name), (".weight", ".bias", ".weight.lora_a", ".weight.lora_b")) or name
-        writer.add_tensor_info(own_name, shape, dtype, math.prod(shape) * dtype.itemsize)
+        types[name] = _type_of(own_name, weight)
+        size = math.prod(weight.shape) * gguf.GGML_QUANT_SIZES[types[name]][1]
+        writer.add_tensor_info(own_name, _shape(weight), np.dtype(np.float32), size, raw_dtype=types[name])
     draft = path.with_name(f"{path.name}.unfinished")
     try:
         with closing(writer):
             writer.write_header_to_file(draft)
             writer.write_kv_data_to_file()
             writer.write_ti_data_to_file()
-            for values in chain(made.values(), (_values(*each, config) for each in stored.items())):
+            for values in made.values():
                 writer.write_tensor_data(values)
+            for name, weight in stored.items():
+                writer.write_tensor_data(gguf.quantize(_values(name, weight, config), types[name]))
         with draft.open("rb") as file:
             os.fsync(file.fileno())
         draft.replace(path)
@@ -187,14 +192,27 @@ def _shape(weight: Weight) -> tuple[int, ...]:
     return weight.shape[::2] if len(weight.shape) == 3 else weight.shape
 
 
-def _values(name: str, weight: Weight, config: ModelConfig) -> np.ndarray:
-    """Matrices in 16 bits, and vectors and taps in 32."""
-    values, is_turned = weight.map(), re.search(r"[qk]_proj\.(bias|weight|weight\.lora_b)$", name)
+def _type_of(own_name: str, weight: Weight) -> gguf.GGMLQuantizationType:
+    """Vectors and taps are in float32, and matrices in float16, except for the MLP's last.
+
+    llama.cpp rounds a product's input to its matrix's type. That one's input has been through no norm, and overflows
+    float16 in some models. So it keeps the type that the model has, and its factors are in bfloat16.
+    """
+    if len(weight.shape) != 2:
+        return gguf.GGMLQuantizationType.F32
+    if ".ffn_down." not in own_name:
+        return gguf.GGMLQuantizationType.F16
+    return gguf.GGMLQuantizationType["BF16" if ".lora_" in own_name else weight.dtype]
+
+
+def _values(name: str, weight: Weight, config: ModelConfig) -> Floats:
+    """As llama.cpp arranges them."""
+    values = widen(weight.map())
+    is_turned = re.search(r"[qk]_proj\.(bias|weight|weight\.lora_b)$", name)
     if is_turned and ARCHITECTURES[config.family] in _ROTATING_NEIGHBOURS:
         values = values.reshape(len(values) // config.head_dim, 2, config.head_dim // 2, -1).swapaxes(1, 2)
     if ".linear_attn." in name:
-        values = delta_net_values(name, widen(values), config)
-        return np.ascontiguousarray(values, np.float16 if len(weight.shape) == 2 else np.float32)
-    if len(weight.shape) != 2:
-        return widen(values) + np.float32(config.gain_offset * name.endswith("norm.weight"))
-    return np.ascontiguousarray(values if weight.dtype == "F16" else widen(values), np.float16)
+        values = delta_net_values(name, values, config)
+    elif name.endswith("norm.weight"):
+        values = values + np.float32(config.gain_offset)
+    return np.ascontiguousarray(values, np.float32).reshape(_shape(weight))
