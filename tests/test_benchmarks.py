@@ -79,6 +79,7 @@ TINY = {
     "data.chat_templates": Tiny("{inputs}"),
     "data.device_memory": Tiny("--model={model} --tokens=60 --examples=4"),
     "data.histories": Tiny("0 1"),
+    "data.list_bytes": Tiny("--nights=2 --lines=20"),
     "data.long_queue": Tiny("100"),
     "data.numbering_plans": Tiny("--count=2"),
     "data.real_histories": Tiny("{out} --devices=2 --nights=2"),

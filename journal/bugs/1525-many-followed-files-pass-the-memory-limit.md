@@ -6,8 +6,10 @@
 
 **Cause.** A reading lists every file in memory, at about 3 KB each.
 
-**Fix.** None was tried. The listing would have to be kept in `examples.db`, and each file's reader made as it is needed. The inbox deletes its files, and has no such cost.
+**Fix.** A listed file is two small records, where it was four closures and a path. Listing peaks at 489 bytes a file, against 2,922. With its counts and its progress a file takes about 1 KB, against 2.7, by `tracemalloc` on 1,000 and 3,000 files.
 
-**Test.** `test_listing_a_followed_folder_takes_memory_that_does_not_grow_with_its_files` is expected to fail.
+**Left.** It still grows with the files, since the application is told of each one's progress. The 90,000 files were not run again.
+
+**Test.** `test_listing_two_thousand_followed_files_takes_under_a_megabyte`, which has the former expected failure's bound.
 
 **Cost.** None.

@@ -4,11 +4,10 @@
 
 **Cause.** Release 0.3.0 guessed such a device's former name from its lines. That guess went with [one folder for each name](../one-name-one-folder.md), and `--name SERIAL`, which replaces it, was not required.
 
-**Fix.** A depot's device with no `--name` is refused when it is first to follow files, or to `train` a list. The command refuses it before it joins, since a token now says whether it is a depot's.
-A folder that has followed files goes on, and so does one whose token has its whole name, since neither can have another name. So an upgraded fleet does not stop.
+**Fix.** The ledger knows whether the depot has a device that has trained with no serial. Only then can a newcomer with no serial be a wiped one, and only then is it asked. If it has files, it does not join. If not, it joins and notes the doubt, and is refused if it is to follow files or `train` a list.
 
-**Turned down.** To refuse only if the folder has files at the first start lets the first join pass with nothing recorded, and the question then comes when nobody knows the answer. To refuse every depot's device would stop those that only have a queue, which a wipe takes with it.
+**First fix, taken out.** Commit e40eac76 refused every depot's device that began to follow files with no `--name`. It was sound, and stopped the first night of each fleet that follows 0.3.0's manual: several bug scripts set their devices up in just that way.
 
 **Test.** `test_a_depots_device_with_no_serial_is_refused_before_it_could_train_its_files_under_a_second_name`.
 
-**Cost.** A script that joins a depot with `--data` needs `--name`. A device that never had one, and is wiped with its notes, needs a token for its whole name. The refusal says so, and `--name` alone would make it a new device.
+**Cost.** A new machine needs `--name` to follow files in a depot that has trained without them. A depot's join reads the log's end, and looks through the devices. A wiped machine that is given `--name` for the first time is taken to be new, as the refusal says.

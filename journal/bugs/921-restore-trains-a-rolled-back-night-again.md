@@ -12,6 +12,7 @@
 
 **Cost.** Only `queue train` on each device brings such examples back. After a restore or a rebase, each hello has about 25 bytes for each night that was ever set aside.
 
-**Left.** Only a device's own disk knows which leg had a row, so one that has been wiped trains them.
-The restored ledger and the note of the rollback have only the numbers of legs. So a wiped device with Tuesday's file has the same disk and hears the same, whether it trained that file on Tuesday or was off then and must train it now.
-To tell them apart the note would need every device's bookmarks from before and after that night, and the ledger would have to keep them for good. That was not built. `test_a_night_that_was_rolled_back_is_not_trained_after_a_restore[True]` is expected to fail.
+**A wiped disk.** A restore takes its list back too. So a wiped device with Tuesday's file hears the same, whether it trained that file on Tuesday or was off then. It now parks its untrained lines and asks, if its list is older than both the restore and a night that was set aside.
+A first try went by the list's number alone, and parked everything after a `rebase`, where the legs that the ledger keeps beside the list do tell.
+
+**Left.** A disk that is put back from before that night looks like one that was off. A wiped one that had no list yet looks like a new device, and a backup from the middle of that night has a list that seems to cover it. Those train the night's lines.
