@@ -691,8 +691,8 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1521 | [A rule that was added and taken out again erased the held-back examples for good](1521-a-rule-that-was-taken-out-erased-held-back-examples.md) | mended |
 | 1522 | [`forget --all` stopped no followed line from being trained](1522-forget-all-left-followed-lines-waiting.md) | mended |
 | 1523 | [A rollback on a disk that stayed full ran no `--on-release`](1523-a-rollback-on-a-full-disk-ran-no-hook.md) | mended |
-| 1524 | [The queue took nearly twice `--queue-mb`](1524-the-queue-took-twice-its-limit.md) | mended in part |
-| 1525 | [Many followed files take a device past `--memory-mb`](1525-many-followed-files-pass-the-memory-limit.md) | open |
+| 1524 | [The queue took nearly twice `--queue-mb`](1524-the-queue-took-twice-its-limit.md) | mended |
+| 1525 | [Many followed files take a device past `--memory-mb`](1525-many-followed-files-pass-the-memory-limit.md) | mended in part |
 | 1526 | [SIGTERM waited for the whole inbox](1526-a-stop-waited-for-the-whole-inbox.md) | mended |
 | 1527 | [The inbox deleted a file whose content was new, as a repeat](1527-the-inbox-deleted-a-new-file-as-a-repeat.md) | mended |
 | 1540 | [A restore that lacked a rollback's target undid the rollback](1540-a-restore-without-its-target-undid-a-rollback.md) | mended |
