@@ -29,7 +29,8 @@ def coordinator(tmp_path, monkeypatch):
 
 def version_in_gguf(coordinator: Coordinator) -> int:
     tensors = gguf.GGUFReader(coordinator.folder / "adapter" / "adapter.gguf").tensors
-    [mark] = {round(float(each.data.mean(dtype=float))) for each in tensors if each.name.endswith("lora_b")}
+    factors = (gguf.dequantize(each.data, each.tensor_type) for each in tensors if each.name.endswith("lora_b"))
+    [mark] = {round(float(each.mean(dtype=float))) for each in factors}
     return mark
 
 
