@@ -23,9 +23,9 @@ from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.half import GpuHalf
 from fleettune.model.gpu.pointwise import compiled
 from fleettune.model.gpu.projection import Matrix
-from fleettune.model.halves import DeviceHalf
+from fleettune.model.halves import DeviceHalf, gradient_at_the_head
 from fleettune.model.inference import Inference
-from fleettune.model.prediction import decode_prediction
+from fleettune.model.prediction import decode_summary
 from fleettune.model.server_half import Pass
 from fleettune.model.tokens import Encoder
 from tests.support.replica import Replica
@@ -83,13 +83,12 @@ def main(model: Path, workload: Path, fp8: bool, seed: int) -> None:
         some = batches[first : first + PASSES]
         passes = [Pass(each.layout, encode(device.forward(each), Codec.INT8), b"", Codec.INT8, True) for each in some]
         replies, activations = half.forward(passes, keep_graph=True)
-        labels = [base.head.rows(each.labels_A) for each in some]
         gradients = [
-            (decode_prediction(reply, rows_AD.shape, Codec.INT8).mean_row_AD - rows_AD) / len(rows_AD)
-            for reply, rows_AD in zip(replies, labels, strict=True)
+            gradient_at_the_head(base, each, decode_summary(reply.summary, base.config, len(each.labels_A), Codec.INT8))
+            for each, reply in zip(some, replies, strict=True)
         ]
         half.backward(activations, gradients, [1.0] * PASSES)
-        replica.step(half.take_sum(), sum(map(len, labels)))
+        replica.step(half.take_sum(), sum(map(len, gradients)))
         half.load(encode_flat(replica.parameters, exact=True))
     loss = Inference(base, version | replica.published()).loss(read(encoder, sorted(workload.glob("heldout/*"))))
     click.echo(json.dumps({"fp8": fp8, "seed": seed, "steps": len(batches) // PASSES, "loss": round(loss, 4)}))

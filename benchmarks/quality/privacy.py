@@ -29,9 +29,9 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch, Tokens
 from fleettune.model.codec import Codec, encode, encode_flat
 from fleettune.model.export import import_peft
-from fleettune.model.halves import DeviceHalf
+from fleettune.model.halves import DeviceHalf, gradient_at_the_head
 from fleettune.model.heap import keep_freed_memory
-from fleettune.model.prediction import decode_mean_row
+from fleettune.model.prediction import decode_summary
 from fleettune.model.recipe import Recipe
 from fleettune.model.server_half import Pass, ServerHalf
 from fleettune.model.tokens import Encoder
@@ -128,9 +128,11 @@ def summed(base: BaseModel, device: DeviceHalf, server: ServerHalf, examples: Se
         batches = [Batch.of([each]) for each in examples[first : first + AT_ONCE]]
         sent = [Pass(x.layout, encode(device.forward(x, False), Codec.INT8), b"", Codec.INT8, False) for x in batches]
         replies, activations = server.forward(sent, True)
-        rows = [base.head.rows(batch.labels_A) for batch in batches]
-        errors = [decode_mean_row(y.mean_row, x.shape, Codec.INT8) - x for x, y in zip(rows, replies, strict=True)]
-        server.backward(activations, [each * (gain / len(each)) for each in errors], [1.0] * len(sent))
+        errors = [
+            gradient_at_the_head(base, each, decode_summary(reply.summary, base.config, len(each.labels_A), Codec.INT8))
+            for each, reply in zip(batches, replies, strict=True)
+        ]
+        server.backward(activations, [gain * each for each in errors], [1.0] * len(sent))
     return server.take_sum()
 
 

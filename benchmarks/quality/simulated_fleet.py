@@ -19,8 +19,9 @@ from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, decode_activations, encode_activations, encode_and_round
 from fleettune.model.halves import DeviceHalf
-from fleettune.model.kernels.portable import Norm
+from fleettune.model.kernels.portable import Norm, count_runs
 from fleettune.model.muon import flatten, unflatten
+from fleettune.model.prediction import chances_for
 from fleettune.model.projection import Start
 from fleettune.model.recipe import Recipe, pass_length, update_rank
 from fleettune.model.stack import Stack
@@ -181,7 +182,8 @@ class Worker:
         hidden_TD, norm = own.forward(batch, trains), Norm(base.final_norm, base.config.norm_epsilon)
         hidden_TD = decode_activations(*encode_activations(hidden_TD, Codec.INT4), hidden_TD.shape, Codec.INT4)
         output_AD, graphs = self._stack.forward(hidden_TD, batch.layout)
-        error_AD = _rounded(own.gradient(run.predict(base.head, run.normalize(output_AD, norm))[0]))
+        chances_AR = chances_for(hidden_TD.tobytes(), len(output_AD), count_runs(base.config.vocab))
+        error_AD = _rounded(own.gradient(run.shortlist(base.head, run.normalize(output_AD, norm), chances_AR)))
         gradient_TD, gradient = self._stack.backward(graphs, run.normalize_gradient(output_AD, norm, error_AD))
         if setup.pass_scaling == "none":
             self.gradient += len(error_AD) * gradient

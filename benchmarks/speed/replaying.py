@@ -40,6 +40,7 @@ from fleettune.model.batch import Batch, Tokens
 from fleettune.model.codec import Codec, encode, encode_activations
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.heap import keep_freed_memory
+from fleettune.model.prediction import MeanRow
 from fleettune.model.recipe import Recipe
 from fleettune.ops.capacity.device_kinds import LINKS, SIZE_SPREAD, SLOWDOWN
 from fleettune.wire import calls
@@ -76,7 +77,8 @@ def record(base: BaseModel, recipe: Recipe) -> Recording:
     examples = [(random.integers(base.config.vocab, size=TOKENS), ANSWER) for _ in range(count)]
     half = DeviceHalf(base, initial_adapter(base.config, recipe.version_rank), plan.cut, plan.rank, exact=False)
     hidden_TD = half.forward(Batch.of(examples))
-    errors_AD = count * half.gradient(np.zeros((count * ANSWER, base.config.width), np.float32))
+    blank_AD = np.zeros((count * ANSWER, base.config.width), np.float32)
+    errors_AD = count * half.gradient(MeanRow(blank_AD, blank_AD[:, 0]), blank_AD)
     passes = {
         (codec, n): (
             *encode_activations(hidden_TD[: n * (TOKENS - 1)], codec),
@@ -163,7 +165,7 @@ class ReplayedLeg(Leg):
         hidden, columns, gradient = self._recording.passes[self.ticket.codec, len(batch.layout.lengths)]
         own = {"lengths": batch.layout.lengths, "answers": batch.layout.answers, "is_repeat": batch.is_repeat}
         forward = self._call(calls.FORWARD, pb.ForwardRequest(stamp=self._stamp, hidden=hidden, columns=columns, **own))
-        if not forward.mean_row:
+        if not forward.prediction:
             self.steps = forward.stamp.step
             return
         backward = self._call(calls.BACKWARD, pb.BackwardRequest(stamp=forward.stamp, gradient=gradient))

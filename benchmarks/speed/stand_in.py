@@ -22,13 +22,15 @@ import torch
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
-from fleettune.model.codec import Codec, decode
+from fleettune.model.codec import BadTensor, Codec, decode
 from fleettune.model.footprint import server_flops
 from fleettune.model.gpu.codec import Blocks
 from fleettune.model.gpu.engine import Gpu
-from fleettune.model.gpu.half import GpuHalf
+from fleettune.model.gpu.half import GpuHalf, encoded_predictions
+from fleettune.model.gpu.shortlist import CHANCES
+from fleettune.model.kernels.portable import DRAWN, LIKELIEST, Shortlist
 from fleettune.model.prediction import EncodedPrediction, Prediction
-from fleettune.model.server_half import Pass, with_rows
+from fleettune.model.server_half import Pass, chances_of, with_rows
 
 
 def _issue(share: float) -> None:
@@ -86,28 +88,28 @@ class StandIn(GpuHalf):
     def predict(self, hidden_TD: Floats, layout: Layout) -> Prediction:
         time.sleep(self._gpu_s(layout) / 2)
         zeros_AD = np.zeros((layout.answer_positions, self.width), np.float32)
-        return Prediction(zeros_AD, zeros_AD, np.ones(len(zeros_AD), np.float32))
+        return Prediction(zeros_AD, np.ones(len(zeros_AD), np.float32))
 
-    def forward(self, passes: Sequence[Pass], keep_graph: bool) -> tuple[list[EncodedPrediction], object]:
+    def forward(self, passes: Sequence[Pass], keep_graph: bool) -> tuple[list[EncodedPrediction | BadTensor], object]:
         whole = Layout.joined([each.layout for each in passes])
         columns = [decode(each.columns, (2, self.width), Codec.HALF) for each in passes if each.columns]
         codecs = {each.codec for each in passes} & {Codec.INT8, Codec.INT4}
         blocks = [Blocks.join([each.hidden for each in passes if each.codec == x], self.width, x) for x in codecs]
-        for uploaded in chain(*blocks, columns):
+        for uploaded in chain(*blocks, columns, [chances_of(passes, CHANCES)]):
             uploaded.copy()
         when_done = self._gpu.busy_for(self._gpu_s(whole) / 2)
         _issue(0.5)
 
         @when_done
-        def replies() -> list[EncodedPrediction]:
-            coarse, fine = (self._download(whole.answer_positions, x) for x in (Codec.INT8, Codec.INT4))
-            return [
-                EncodedPrediction(
-                    coarse.bytes_of(rows) + fine.bytes_of(rows),
-                    *((fine.bytes_of(rows), bytes(4 * each.layout.answer_positions)) if each.with_loss else (b"", b"")),
-                )
-                for each, _, rows in with_rows(passes)
-            ]
+        def replies() -> list[EncodedPrediction | BadTensor]:
+            answers = whole.answer_positions
+            hidden = self._download(answers, Codec.INT4)
+            tokens_AK, logits_AL = (
+                np.ones((answers, LIKELIEST + DRAWN), np.int32),
+                np.ones((answers, LIKELIEST + 1), np.float32),
+            )
+            hiddens = [hidden.bytes_of(rows) for each, _, rows in with_rows(passes) if each.with_loss]
+            return encoded_predictions(passes, Shortlist(tokens_AK, logits_AL), hiddens)
 
         return replies, (passes, whole, keep_graph)
 

@@ -15,7 +15,7 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.inference import Inference
-from fleettune.model.prediction import Prediction
+from fleettune.model.prediction import MeanRow
 from fleettune.model.shapes import example_of
 from fleettune.model.tokenizer_file import load_tokenizer
 from fleettune.model.tokens import Encoder, Unusable
@@ -117,5 +117,5 @@ def test_the_loss_is_transformers_and_no_gradient_flows_from_a_user_s_turn():
     half = DeviceHalf(base, adapter, 1, 1, 0.0)
     half.forward(Batch.of(examples))
     ones_AD = np.ones((2 * encoded.answer, base.config.width), np.float32)
-    gradient_AD = half.loss(Prediction(ones_AD, ones_AD, ones_AD[:, 0]))[1]
+    gradient_AD = half.gradient(MeanRow(ones_AD, ones_AD[:, 0]))
     assert gradient_AD.dtype == np.float32 and gradient_AD.any(axis=1).tolist() == 2 * mask[-encoded.answer :]

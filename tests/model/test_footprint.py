@@ -11,7 +11,7 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch, Layout
 from fleettune.model.codec import Codec, encode
 from fleettune.model.halves import DeviceHalf
-from fleettune.model.prediction import Prediction
+from fleettune.model.kernels.portable import Shortlist
 from fleettune.model.server_half import Pass, ServerHalf
 from tests.support.models import random_examples, random_model
 
@@ -79,6 +79,7 @@ def device_estimate_and_peak(folder, cut, rank, examples, exact):
     config, data = base.config, packed_version(base.config, range(cut))
     batch = Batch.of(random_examples(config, examples, lengths=(30, 80)))
     rows_AD = np.ones((batch.layout.answer_positions, config.width), np.float32)
+    shortlist = Shortlist(np.arange(16 * len(rows_AD)).reshape(-1, 16) % config.vocab, rows_AD[:, :9])
     before = held()
     tracemalloc.reset_peak()
     version = unpack(data, config, range(cut), VERSION_RANK, VERSION_CODEC)
@@ -86,7 +87,8 @@ def device_estimate_and_peak(folder, cut, rank, examples, exact):
     half.forward(batch)  # and is sent back, with no gradient
     for _ in range(2):
         hidden_TD = half.forward(batch)
-        half.loss(Prediction(rows_AD, rows_AD, rows_AD[:, 0]))
+        half.gradient(shortlist, rows_AD)
+        half.loss(shortlist, rows_AD)
         half.backward(hidden_TD)
     pack(half.change(), VERSION_CODEC)
     peak = tracemalloc.get_traced_memory()[1] - before

@@ -15,12 +15,14 @@ from fleettune.model.codec import Codec, decode, encode
 from fleettune.model.kernels import PORTABLE
 from fleettune.model.kernels.compiled import Compiled
 from fleettune.model.kernels.int8 import Int8
-from fleettune.model.kernels.portable import BLOCK, ROTATION, Heads
+from fleettune.model.kernels.portable import BLOCK, LIKELIEST, ROTATION, Heads, count_runs, soft_cap, times_cap_slope
+from fleettune.model.prediction import chances_for
 from fleettune.model.projection import Start
 from fleettune.model.rope import rope_angles
 from fleettune.model.stack import Stack
 from tests.support import qemu
 from tests.support.models import WHOLE_BLOCKS, random_adapter, random_model
+from tests.support.passes import assert_is_fair
 
 BASE = BaseModel(SMALL_MODEL)
 LAYOUTS = [
@@ -128,11 +130,31 @@ def test_a_row_times_itself_overflows_no_narrow_sum(int8, width, share_at_the_to
         assert np.abs(int8.thin(int8.operand(sign * x), x) - sign * x @ x.T).max() < 0.05 * share_at_the_top * width
 
 
+def expected_of_a_shortlist(run, head, hidden_AD, cap=0.0):
+    """The mean row that it gives on average over fair draws, and its log-sum-exp."""
+    shortlist = run.shortlist(head, hidden_AD, chances_for(b"", len(hidden_AD), count_runs(head.shape[0])), cap)
+    likeliest_AL, best_AL = shortlist.tokens_AK[:, :LIKELIEST], shortlist.weights_AK[:, :LIKELIEST]
+    logits_AV = soft_cap(hidden_AD @ head.values.T, cap)
+    weights_AV = np.exp(logits_AV - logits_AV.max(axis=1, keepdims=True), dtype=np.float64)
+    np.put_along_axis(weights_AV, likeliest_AL, 0, 1)
+    weights_AV *= (shortlist.weights_AK[:, LIKELIEST:].sum(axis=1) / weights_AV.sum(axis=1))[:, None]
+    np.put_along_axis(weights_AV, likeliest_AL, best_AL, 1)
+    return times_cap_slope(weights_AV, logits_AV, cap) @ head.values, shortlist.log_sum_exp_A
+
+
+def test_the_head_draws_each_word_by_its_chance(int8, tmp_path):
+    head = BaseModel(random_model(tmp_path, vocab_size=1100, **WHOLE_BLOCKS)).head
+    hidden_AD = np.repeat(noise(1, 64), 1000, axis=0)
+    shortlist = int8.shortlist(head, hidden_AD, chances_for(b"", 1000, count_runs(1100)))
+    assert_is_fair(shortlist, head.values @ hidden_AD[0])
+
+
 @pytest.mark.parametrize("scale", [0.01, 8, 12])
 def test_the_head_keeps_the_gradient_of_a_sure_prediction(int8, scale):
     rows_AD = BASE.head.values[100:150]
     hidden_AD = scale * rows_AD / np.vecdot(rows_AD, rows_AD)[:, None]
-    (ours_AD, our_A), (theirs_AD, their_A) = (run.predict(BASE.head, hidden_AD) for run in (int8, PORTABLE))
+    ours_AD, our_A = expected_of_a_shortlist(int8, BASE.head, hidden_AD)
+    theirs_AD, their_A = PORTABLE.predict(BASE.head, hidden_AD)
     sure_AD = BASE.head.values[(hidden_AD @ BASE.head.values.T).argmax(axis=1)]
     errors_A, gradients_A = (np.linalg.norm(theirs_AD - x, axis=1) for x in (ours_AD, sure_AD))
     assert np.all(errors_A < 0.05 * gradients_A + 1e-5)
@@ -142,13 +164,14 @@ def test_the_head_keeps_the_gradient_of_a_sure_prediction(int8, scale):
 @pytest.mark.parametrize("dtype", ["float32", "float16", "bfloat16"])
 def test_a_ragged_head_in_any_type(int8, tmp_path, dtype):
     head = BaseModel(random_model(tmp_path, dtype=dtype, vocab_size=1001, **WHOLE_BLOCKS)).head
-    assert_close(int8.predict(head, 10 * noise(9, 64)), PORTABLE.predict(head, 10 * noise(9, 64)), 0.005)
+    hidden_AD = 10 * noise(9, 64)
+    assert_close(expected_of_a_shortlist(int8, head, hidden_AD), PORTABLE.predict(head, hidden_AD), 0.005)
 
 
 def test_a_capped_head_in_int8(int8):
     hidden_AD = 3 * noise(9, BASE.config.width)
     capped, plain = (PORTABLE.predict(BASE.head, hidden_AD, cap) for cap in (8.0, 0.0))
-    assert_close(int8.predict(BASE.head, hidden_AD, 8.0), capped, 0.01)
+    assert_close(expected_of_a_shortlist(int8, BASE.head, hidden_AD, 8.0), capped, 0.01)
     assert np.all(capped[1] < plain[1] - 0.1)
 
 
@@ -165,7 +188,7 @@ def test_capped_attention_in_c(native):
 def test_a_nan_is_not_laundered_into_a_number(native, int8):
     for run in Compiled(native), int8:
         assert all(np.isnan(x).all() for x in through_a_layer(run, LAYOUTS[3], scale=np.float32("nan")))
-    assert np.isnan(int8.predict(BASE.head, np.full((2, BASE.config.width), np.nan, np.float32))[0]).all()
+    assert np.isnan(int8.log_sum_exp(BASE.head, np.full((2, BASE.config.width), np.nan, np.float32))).all()
 
 
 def test_threads_share_nothing():

@@ -16,7 +16,7 @@ from fleettune.model.export import export_peft, import_peft
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.kernels.portable import soft_cap
 from fleettune.model.muon import unflatten
-from fleettune.model.prediction import decode_prediction
+from fleettune.model.prediction import decode_hidden, decode_summary
 from fleettune.model.server_half import Pass, ServerHalf
 from tests.support import models
 from tests.support.families import FAMILIES, VARIANTS, random_model
@@ -42,10 +42,11 @@ def assert_matches_peft(folder, cut=1, ranks=(4,), version_rank=16, make_version
             for device, batch in zip(devices, map(Batch.of, examples), strict=True)
         ]
         replies, activations = server.forward(passes, keep_graph=step != 1)
-        answered = [
-            device.loss(decode_prediction(reply, (each.layout.answer_positions, shape[1]), EXACT))
-            for device, reply, each in zip(devices, replies, passes, strict=True)
-        ]
+        answered = []
+        for device, reply, each in zip(devices, replies, passes, strict=True):
+            form = base.config, each.layout.answer_positions, EXACT
+            predicted = decode_summary(reply.summary, *form), decode_hidden(reply.hidden, *form)
+            answered.append((device.loss(*predicted), device.gradient(*predicted)))
         at_the_cut = server.backward(activations, [gradient for _, gradient in answered], [1.0] * len(ranks))
         for device, gradient in zip(devices, at_the_cut, strict=True):
             device.backward(np.frombuffer(gradient, np.float32).reshape(shape).copy())

@@ -11,11 +11,13 @@ from fleettune.lab.audit.promises.arithmetic import _probe_of_export
 from fleettune.lab.scoring.whole_model import WholeModel
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
-from fleettune.model.codec import Codec
+from fleettune.model.codec import Codec, encode
 from fleettune.model.export import export_peft, import_peft
 from fleettune.model.gpu.engine import Gpu
+from fleettune.model.halves import gradient_at_the_head
 from fleettune.model.kernels import PORTABLE
-from fleettune.model.prediction import Prediction, decode_prediction, encode_prediction, prediction_form
+from fleettune.model.kernels.portable import count_runs
+from fleettune.model.prediction import chances_for, decode_hidden, decode_summary, encode_summary, hidden_codec
 from fleettune.model.probe import probe
 from tests.support.models import GEMMA_2, PHI_3_5, model_with_a_tokenizer, random_adapter, random_model
 from tests.support.reference import products
@@ -27,10 +29,11 @@ def test_a_sure_prediction_under_a_cap_keeps_its_gradient_on_the_wire(tmp_path, 
     base = BaseModel(random_model(tmp_path, **GEMMA_2 | {"final_logit_softcapping": 30.0}))
     rows_AD = base.head.rows(labels_A := np.arange(20))
     hidden_AD = 13 * rows_AD / np.vecdot(rows_AD, rows_AD)[:, None]
-    mean_row_AD, log_sum_exp_A = PORTABLE.predict(base.head, hidden_AD, base.config.logit_cap)
-    sent, form = Prediction(mean_row_AD, hidden_AD, log_sum_exp_A), prediction_form(base.config, codec, with_loss=False)
-    got = decode_prediction(encode_prediction(sent, *form), hidden_AD.shape, form[0])
-    true_AD, rounded_AD = (each.mean_row_AD - base.logits_of(labels_A, each.hidden_AD)[1] for each in (sent, got))
+    batch = Batch.of([(np.r_[0, labels_A], 20)])
+    sent = PORTABLE.shortlist(base.head, hidden_AD, chances_for(b"", 20, count_runs(base.config.vocab)), cap=30.0)
+    got = decode_summary(encode_summary(sent, codec), base.config, 20, codec)
+    got_AD = decode_hidden(encode(hidden_AD, hidden_codec(base.config, codec)), base.config, 20, codec)
+    true_AD, rounded_AD = (20 * gradient_at_the_head(base, batch, *each) for each in [(sent, hidden_AD), (got, got_AD)])
     assert 50 * np.linalg.norm(rounded_AD - true_AD) < np.linalg.norm(true_AD) < np.linalg.norm(rows_AD) / 50
 
 

@@ -30,7 +30,7 @@ class Bed:
         self.other_version = self.line("version", lambda each: each["cause"] == "merge" and each is not self.version)
         self.check_in = self.call("CheckIn", lambda each: each["got"].get("ticket", {}).get("leg") == leg)
         self.hand_in = next(c for c in self.calls if c["call"] == "HandIn" and c["sent"]["receipt"]["leg"] == leg)
-        self.forwards = [c for c in self.calls if c["sent"].get("stamp", [0])[0] == leg and "mean_row" in c["got"]]
+        self.forwards = [c for c in self.calls if c["sent"].get("stamp", [0])[0] == leg and "prediction" in c["got"]]
         self.part = [part for line in self.ledger for part in line.get("legs", ()) if part["leg"] == leg][-1]
         self.offer = self.call("Adapter", lambda each: "version" in each["got"] and "data" not in each["got"])
 
@@ -228,7 +228,7 @@ def a_stale_tensor_is_taken(bed):
 
 @breaks("G3")
 def a_repeat_gets_another_reply(bed):
-    bed.probe("repeat", bed.forwards[0])["got"]["mean_row"] = "00"
+    bed.probe("repeat", bed.forwards[0])["got"]["prediction"] = "00"
 
 
 @breaks("G4")

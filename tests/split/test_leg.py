@@ -156,7 +156,7 @@ async def test_many_late_gradients_are_all_refused_and_in_no_sum(bench: Bench):
         assert not owner.gradient.any()
         for leg, reply in zip(legs, stale.result(), strict=True):
             again = await bench.call(name := leg.ticket.device, calls.FORWARD, forward(leg))
-            assert again.mean_row != reply.mean_row
+            assert again.prediction != reply.prediction
             assert await bench.refusal(name, calls.BACKWARD, backward(reply)) == Reason.STALE_STAMP
             await bench.call(name, calls.BACKWARD, backward(again))
             await bench.call(name, calls.CLOSE, pb.CloseRequest(stamp=forward(leg, 1).stamp))

@@ -48,12 +48,12 @@ async def test_a_quick_leg_has_its_turns_while_a_slow_pass_is_out_and_the_sum_eq
     passes = [random_examples(bench.servers.base.config, 2, seed) for seed in range(4)]
     loop, is_predicted, may_answer = asyncio.get_running_loop(), asyncio.Event(), asyncio.Event()
 
-    def held_back(*given, loss=slow_half.loss):
+    def held_back(*given, gradient=slow_half.gradient):
         loop.call_soon_threadsafe(is_predicted.set)
         asyncio.run_coroutine_threadsafe(may_answer.wait(), loop).result()
-        return loss(*given)
+        return gradient(*given)
 
-    slow_half.loss = held_back
+    slow_half.gradient = held_back
     slowly = asyncio.create_task(asyncio.to_thread(slow.step, slow_half, Batch.of(passes[0])))
     await bench.servers.until(lambda: senders)
     step = asyncio.create_task(owner.step([quick, slow], **TERMS))

@@ -162,5 +162,5 @@ async def test_a_measurement_is_not_put_off_for_ever_by_more_urgent_work(bench, 
     await bench.call("patient", calls.EVALUATE, pb.EvaluateRequest(ticket=ticket, examples=1))
     request = pb.PredictRequest(lengths=[5], answers=[2], hidden=forward(bench.leg("patient")).hidden)
     async with running(*(urgent(bench.owner()) for _ in range(6))):
-        assert (await bench.call("patient", calls.PREDICT, request)).mean_row
+        assert (await bench.call("patient", calls.PREDICT, request)).log_sum_exp
     mishaps.call_off()

@@ -12,7 +12,7 @@ from fleettune.model.batch import Batch, Layout, Tokens
 from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import ModelConfig
 from fleettune.model.heap import return_freed_memory
-from fleettune.model.prediction import prediction_form, prediction_size
+from fleettune.model.prediction import prediction_size
 from fleettune.model.recipe import update_rank
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
@@ -158,12 +158,12 @@ def step_bytes(config: ModelConfig, ticket: pb.Ticket, layout: Layout, tries: in
         (layout.positions, config.width),
         (layout.answer_positions, config.width),
     )
-    prediction = prediction_size(answers, *prediction_form(config, codec))
+    prediction = prediction_size(config, layout.answer_positions, codec)
     return tries * (2 * encoded_size(every, codec) + encoded_size(answers, codec) + prediction)
 
 
 def measuring_bytes(config: ModelConfig, ticket: pb.EvaluationTicket, examples: Sequence[Tokens]) -> int:
     layout = Batch.of(examples).layout
     tensors = encoded_size((layout.positions, config.width), Codec(ticket.codec))
-    tensors += prediction_size((layout.answer_positions, config.width), Codec.EXACT)
+    tensors += encoded_size((layout.answer_positions, config.width + 1), Codec.EXACT)  # with each log-sum-exp
     return sum(tensors + packed_size(config, range(1), version.rank, VERSION_CODEC) for version in ticket.versions)

@@ -7,12 +7,12 @@ import numpy as np
 
 from fleettune.model import kernels
 from fleettune.model.adapter import Adapter
-from fleettune.model.arrays import Factors, Floats
+from fleettune.model.arrays import Factors, Floats, Indices
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, decode
 from fleettune.model.layer import Graph
-from fleettune.model.prediction import Prediction
+from fleettune.model.prediction import MeanRow, Prediction, Summary
 from fleettune.model.projection import Start
 from fleettune.model.stack import Stack
 
@@ -44,25 +44,23 @@ class DeviceHalf:
         hidden_TD, self._graphs = self._stack.forward(self._base.embed(batch.inputs_T), batch.layout, keep_graph)
         return hidden_TD
 
-    def loss(self, prediction: Prediction) -> tuple[float, Floats]:
-        """The mean cross-entropy over the batch's scored positions, and its `gradient`."""
-        logits_A, label_rows_AD = self._base.logits_of(self._batch.labels_A, prediction.hidden_AD)
-        loss = float((prediction.log_sum_exp_A - logits_A)[self._batch.scored_A].mean())
-        return loss, self._weighted(prediction.mean_row_AD - label_rows_AD)
+    def gradient(self, summary: Summary, hidden_AD: Floats | None = None) -> Floats:
+        return gradient_at_the_head(self._base, self._batch, summary, hidden_AD)
+
+    def loss(self, summary: Summary, hidden_AD: Floats) -> float:
+        """The mean cross-entropy over the batch's scored positions.
+
+        A shortlist's logits count from its first token's. So where that is the label, the rounding of the head's input
+        cancels.
+        """
+        log_sum_exp_A = summary.log_sum_exp_A
+        if not isinstance(summary, MeanRow):
+            log_sum_exp_A += self._base.logits_of(summary.tokens_AK[:, 0], hidden_AD)[0] - summary.logits_AL[:, 0]
+        return float(self.losses(Prediction(hidden_AD, log_sum_exp_A))[self._batch.scored_A].mean())
 
     def losses(self, prediction: Prediction) -> Floats:
         """The loss at each of the answers' positions, scored or not."""
         return prediction.log_sum_exp_A - self._base.logits_of(self._batch.labels_A, prediction.hidden_AD)[0]
-
-    def gradient(self, mean_row_AD: Floats) -> Floats:
-        """The gradient at the head's input, of the summed loss over the answer positions' count, known to a server.
-
-        A model with a `logit_cap` needs the hidden state too: use `loss`.
-        """
-        return self._weighted(mean_row_AD - self._base.head.rows(self._batch.labels_A))
-
-    def _weighted(self, errors_AD: Floats) -> Floats:
-        return errors_AD * (self._batch.scored_A[:, None] / np.float32(len(errors_AD)))
 
     def backward(self, gradient_TD: Floats) -> Floats:
         """Adds to the leg's gradient, each token alike, and returns what it added. The weights stay the version's."""
@@ -78,6 +76,33 @@ class DeviceHalf:
         """The leg's one step, of `update_rank`. Only its direction counts: the merge sets its length."""
         trained, gradients = self._stack.as_factors(self._stack.parameters), self._stack.as_factors(self._sum)
         return {key: _steepest_descent(trained[key], gradients[key]) for key in trained}
+
+
+def gradient_at_the_head(base: BaseModel, batch: Batch, summary: Summary, hidden_AD: Floats | None = None) -> Floats:
+    """The gradient at the head's input, of the summed loss over the answer positions' count, which a server knows.
+
+    Only a model with a `logit_cap` needs that input. A shortlist's rows are read one for each position at a time, so
+    they take no more memory than the labels' do.
+    """
+
+    def rows_of(tokens_A: Indices) -> Floats:
+        if not base.config.logit_cap:
+            return base.head.rows(tokens_A)
+        assert hidden_AD is not None
+        return base.logits_of(tokens_A, hidden_AD)[1]
+
+    label_rows_AD = rows_of(batch.labels_A)
+    if isinstance(summary, MeanRow):
+        errors_AD = summary.mean_row_AD - label_rows_AD
+    else:
+        errors_AD = np.zeros_like(label_rows_AD)
+        for tokens_A, weights_A in zip(summary.tokens_AK.T, summary.weights_AK.T, strict=True):
+            rows_AD = rows_of(tokens_A)
+            rows_AD -= label_rows_AD  # before weighing, so that a sure and right prediction cancels exactly
+            rows_AD *= weights_A[:, None]
+            errors_AD += rows_AD
+    errors_AD *= batch.scored_A[:, None] / np.float32(len(errors_AD))
+    return errors_AD
 
 
 def _steepest_descent(trained: Factors, gradient: Factors) -> Factors:

@@ -24,7 +24,7 @@ class Inference:
         total, scored = 0.0, 0
         for first in range(0, len(examples), _BATCH):
             batch = Batch.of(examples[first : first + _BATCH])
-            total += self._device.loss(self._predict(batch))[0] * int(batch.scored_A.sum())
+            total += float(self._device.losses(self._predict(batch))[batch.scored_A].sum())
             scored += int(batch.scored_A.sum())
         return total / scored
 

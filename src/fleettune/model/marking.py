@@ -121,7 +121,7 @@ class Marker:
             del graph
             yield
         hidden_AD, head = self._run.normalize(hidden_TD, self._norm), self._base.head
-        _, log_sum_exp_A = self._run.predict(head, hidden_AD, self._base.config.logit_cap)
+        log_sum_exp_A = self._run.log_sum_exp(head, hidden_AD, self._base.config.logit_cap)
         losses_A = log_sum_exp_A - self._base.logits_of(batch.labels_A, hidden_AD)[0]
         losses_A = np.nan_to_num(losses_A, nan=WORST_LOSS, posinf=WORST_LOSS, neginf=WORST_LOSS) * batch.scored_A
         yield

@@ -1,78 +1,111 @@
 """What a split server sends down after a forward pass, and how it travels.
 
-The gradient is the mean row minus the label's row. As the model learns, the two come close, and eight bits of the
-mean row would leave mostly rounding. The hidden state serves only to report the loss. So under either block codec the
-mean row gets eight bits and then four more for what those missed, and the hidden state gets four.
+A step waits while a pass's prediction crosses the link, so under either block codec it is a `Shortlist` of 16 tokens,
+in 64 bytes a position. The other codecs send the whole `MeanRow`, whose gradient has no noise. The head's input serves
+only to report the loss, so it comes with the second reply, unless a `logit_cap` makes the gradient depend on it.
 """
 
+import zlib
 from typing import NamedTuple
 
 import numpy as np
 
 from fleettune.model.arrays import Floats
-from fleettune.model.codec import Codec, decode, encode, encode_and_round, encoded_size
+from fleettune.model.codec import BadTensor, Codec, decode, encode, encoded_size
 from fleettune.model.config import ModelConfig
+from fleettune.model.kernels.portable import DRAWN, LIKELIEST, Shortlist
 
-_BLOCK_CODECS = (Codec.INT8, Codec.INT4)
+_TOKEN_BYTES = 3
+_POSITION = np.dtype([("tokens", np.uint8, (LIKELIEST + DRAWN, _TOKEN_BYTES)), ("gaps", "<i2", LIKELIEST)])
+"""The gaps are the other logits less the first. So what a sure prediction leaves to other words keeps its precision."""
+_GAP_UNIT, _WIDEST_GAP = 1 / 512, 2**15 - 1
+SHORTLIST_BYTES = _POSITION.itemsize
 
 
 class Prediction(NamedTuple):
-    """All of the head's work that needs no label."""
+    """Gives the loss of any label. Devices measure with it."""
 
-    mean_row_AD: Floats  # the head's rows, weighted by the softmax
     hidden_AD: Floats  # what the head was given
     log_sum_exp_A: Floats
 
 
+class MeanRow(NamedTuple):
+    mean_row_AD: Floats  # the head's rows, weighted by the softmax
+    log_sum_exp_A: Floats
+
+
+Summary = Shortlist | MeanRow
+"""What a device needs of a softmax to form its gradient."""
+
+
 class EncodedPrediction(NamedTuple):
-    mean_row: bytes
-    hidden: bytes
-    log_sum_exp: bytes
+    summary: bytes
+    hidden: bytes  # empty unless `has_hidden`
 
 
-def prediction_form(config: ModelConfig, codec: Codec, with_loss: bool = True) -> tuple[Codec, bool]:
-    """The codec of a pass's prediction, and whether it has the parts for the loss.
+def is_shortlisted(codec: Codec) -> bool:
+    return codec in (Codec.INT8, Codec.INT4)
 
-    Under a `logit_cap` the gradient depends on the label's logit, so the hidden state always comes, and in 16 bits.
+
+def has_hidden(config: ModelConfig, with_loss: bool) -> bool:
+    """Whether a pass is sent the head's input at all."""
+    return with_loss or bool(config.logit_cap)
+
+
+def hidden_codec(config: ModelConfig, codec: Codec) -> Codec:
+    """Four bits are enough for a report."""
+    return Codec.INT4 if is_shortlisted(codec) and not config.logit_cap else codec
+
+
+def prediction_size(config: ModelConfig, answers: int, codec: Codec, with_loss: bool = True) -> int:
+    """The bytes of a pass's summary and of the head's input, in whichever reply that comes."""
+    shape = answers, config.width
+    hidden = encoded_size(shape, hidden_codec(config, codec)) if has_hidden(config, with_loss) else 0
+    if is_shortlisted(codec):
+        return answers * SHORTLIST_BYTES + hidden
+    return encoded_size(shape, codec) + encoded_size(shape[:1], codec) + hidden
+
+
+def chances_for(activations: bytes, answers: int, count: int) -> Floats:
+    """So many uniform numbers for each of a pass's answer positions, by which its tokens are drawn.
+
+    They follow from the pass's own bytes, so neither its engine nor the passes beside it change what it is sent.
     """
-    return (Codec.HALF if codec in _BLOCK_CODECS else codec, True) if config.logit_cap else (codec, with_loss)
+    return np.random.default_rng(zlib.crc32(activations[-1024:])).random((answers, count), np.float32)
 
 
-def encode_prediction(prediction: Prediction, codec: Codec, with_loss: bool = True) -> EncodedPrediction:
-    mean_row_AD, hidden_AD, log_sum_exp_A = prediction
-    mean_row = _encode_mean_row(mean_row_AD, codec)
-    if not with_loss:
-        return EncodedPrediction(mean_row, b"", b"")
-    if codec not in _BLOCK_CODECS:
-        return EncodedPrediction(mean_row, encode(hidden_AD, codec), encode(log_sum_exp_A, codec))
-    hidden, rounded_AD = encode_and_round(hidden_AD, Codec.INT4)
-    # Moving the log-sum-exp as rounding moved the mean logit leaves the loss an error in proportion to its gradient.
-    log_sum_exp_A = log_sum_exp_A + np.vecdot(rounded_AD - hidden_AD, mean_row_AD)
-    return EncodedPrediction(mean_row, hidden, encode(log_sum_exp_A, codec))
+def part_of(summary: Summary, answers: slice) -> Summary:
+    if isinstance(summary, MeanRow):
+        return MeanRow(summary.mean_row_AD[answers], summary.log_sum_exp_A[answers])
+    return Shortlist(summary.tokens_AK[answers], summary.logits_AL[answers])
 
 
-def decode_prediction(data: EncodedPrediction, shape: tuple[int, int], codec: Codec) -> Prediction:
-    hidden_AD = decode(data.hidden, shape, Codec.INT4 if codec in _BLOCK_CODECS else codec)
-    return Prediction(
-        decode_mean_row(data.mean_row, shape, codec), hidden_AD, decode(data.log_sum_exp, shape[:1], codec)
-    )
+def encode_summary(summary: Summary, codec: Codec) -> bytes:
+    """Its logits must be finite. A shortlist has `SHORTLIST_BYTES` for one position after another."""
+    if isinstance(summary, MeanRow):
+        return encode(summary.mean_row_AD, codec) + encode(summary.log_sum_exp_A, codec)
+    tokens_AK, logits_AL = summary
+    positions_A = np.empty(len(tokens_AK), _POSITION)
+    positions_A["tokens"] = tokens_AK.astype("<u4")[..., None].view(np.uint8)[..., :_TOKEN_BYTES]
+    positions_A["gaps"] = np.rint((logits_AL[:, 1:] - logits_AL[:, :1]) / _GAP_UNIT).clip(-_WIDEST_GAP, _WIDEST_GAP)
+    return positions_A.tobytes()
 
 
-def decode_mean_row(data: bytes, shape: tuple[int, int], codec: Codec) -> Floats:
-    if codec not in _BLOCK_CODECS:
-        return decode(data, shape, codec)
-    split = encoded_size(shape, Codec.INT8)
-    return decode(data[:split], shape, Codec.INT8) + decode(data[split:], shape, Codec.INT4)
+def decode_summary(data: bytes, config: ModelConfig, answers: int, codec: Codec) -> Summary:
+    """A shortlist's logits come back less its first. Raises `BadTensor`."""
+    if not is_shortlisted(codec):
+        end = encoded_size(shape := (answers, config.width), codec)
+        return MeanRow(decode(data[:end], shape, codec), decode(data[end:], (answers,), codec))
+    if len(data) != answers * SHORTLIST_BYTES:
+        raise BadTensor(f"{len(data)} bytes are not the tokens of {answers} positions")
+    positions_A = np.frombuffer(data, _POSITION)
+    tokens_AK = positions_A["tokens"] @ 256 ** np.arange(_TOKEN_BYTES)
+    if tokens_AK.max() >= config.vocab:
+        raise BadTensor(f"token {tokens_AK.max()} is not in a vocabulary of {config.vocab}")
+    logits_AL = np.zeros((answers, 1 + LIKELIEST), np.float32)
+    logits_AL[:, 1:] = positions_A["gaps"] * _GAP_UNIT
+    return Shortlist(tokens_AK, logits_AL)
 
 
-def prediction_size(shape: tuple[int, int], codec: Codec, with_loss: bool = True) -> int:
-    *mean_row, hidden = (Codec.INT8, Codec.INT4, Codec.INT4) if codec in _BLOCK_CODECS else (codec, codec)
-    for_loss = encoded_size(shape, hidden) + encoded_size(shape[:1], codec)
-    return sum(encoded_size(shape, part) for part in mean_row) + with_loss * for_loss
-
-
-def _encode_mean_row(mean_row_AD: Floats, codec: Codec) -> bytes:
-    if codec not in _BLOCK_CODECS:
-        return encode(mean_row_AD, codec)
-    coarse, coarse_AD = encode_and_round(mean_row_AD, Codec.INT8)
-    return coarse + encode(mean_row_AD - coarse_AD, Codec.INT4)
+def decode_hidden(data: bytes, config: ModelConfig, answers: int, codec: Codec) -> Floats:
+    return decode(data, (answers, config.width), hidden_codec(config, codec))

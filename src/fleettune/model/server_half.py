@@ -25,9 +25,20 @@ from fleettune.model.config import ModelConfig
 from fleettune.model.footprint import graph_bytes, server_flops
 from fleettune.model.gradient_sum import GradientSum, Place, Share, pieces
 from fleettune.model.kernels import for_projection
-from fleettune.model.kernels.portable import Norm
+from fleettune.model.kernels.portable import Norm, count_runs
 from fleettune.model.layer import Graph, Layer
-from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction, prediction_form
+from fleettune.model.prediction import (
+    EncodedPrediction,
+    MeanRow,
+    Prediction,
+    Summary,
+    chances_for,
+    encode_summary,
+    has_hidden,
+    hidden_codec,
+    is_shortlisted,
+    part_of,
+)
 from fleettune.model.projection import Start
 from fleettune.model.recipe import pass_length
 from fleettune.model.stack import Layers, Stack
@@ -176,7 +187,8 @@ class ServerHalf:
 
     def predict(self, hidden_TD: Floats, layout: Layout) -> Prediction:
         """A forward pass that no backward pass will follow."""
-        return self._head(self._stack.forward(hidden_TD, layout, keep_graph=False)[0])
+        hidden_AD = self._run.normalize(self._stack.forward(hidden_TD, layout, keep_graph=False)[0], self._norm)
+        return Prediction(hidden_AD, self._run.log_sum_exp(self._base.head, hidden_AD, self._base.config.logit_cap))
 
     @np.errstate(all="ignore")
     def forward(
@@ -190,15 +202,16 @@ class ServerHalf:
             except BadTensor as error:
                 errors[index] = BadTensor(str(error))  # its traceback would keep this frame's graphs in a cycle
         output_AD, graphs = self._stack.forward(input_TD, layout, keep_graph)
-        prediction = self._head(output_AD)
-        is_finite_A = np.isfinite(prediction.log_sum_exp_A + np.vecdot(prediction.mean_row_AD, prediction.hidden_AD))
+        hidden_AD, config = self._run.normalize(output_AD, self._norm), self._base.config
+        summaries = self._summaries(passes, hidden_AD)
         replies: list[EncodedPrediction | BadTensor] = []
-        for index, (each, _, answers) in enumerate(with_rows(passes)):
-            if index in errors or not is_finite_A[answers].all():
+        for index, ((each, _, answers), summary) in enumerate(zip(with_rows(passes), summaries, strict=True)):
+            if index in errors or not all(np.isfinite(part).all() for part in summary):
                 replies.append(errors.get(index) or BadTensor("the prediction from these activations is not finite"))
-            else:
-                own = Prediction(*(part[answers] for part in prediction))
-                replies.append(encode_prediction(own, *prediction_form(self._base.config, each.codec, each.with_loss)))
+                continue
+            is_sent = has_hidden(config, each.with_loss)
+            hidden = encode(hidden_AD[answers], hidden_codec(config, each.codec)) if is_sent else b""
+            replies.append(EncodedPrediction(encode_summary(summary, each.codec), hidden))
         return replies, Activations(passes, layout, input_TD, output_AD, graphs)
 
     @np.errstate(all="ignore")
@@ -248,10 +261,22 @@ class ServerHalf:
             self._adding = GradientSum(self._run, places, self._sum, fits_cache=self._base.config.is_small)
         return self._adding
 
-    def _head(self, output_AD: Floats) -> Prediction:
-        normed_AD = self._run.normalize(output_AD, self._norm)
-        mean_row_AD, log_sum_exp_A = self._run.predict(self._base.head, normed_AD, self._base.config.logit_cap)
-        return Prediction(mean_row_AD, normed_AD, log_sum_exp_A)
+    def _summaries(self, passes: Sequence[Pass], hidden_AD: Floats) -> list[Summary]:
+        """Each pass's, in the form of its codec. A product seldom has both forms, and then both are made for all."""
+        head, cap = self._base.head, self._base.config.logit_cap
+        if any(is_shortlisted(each.codec) for each in passes):
+            shortlist = self._run.shortlist(head, hidden_AD, chances_of(passes, count_runs(head.shape[0])), cap)
+        if not all(is_shortlisted(each.codec) for each in passes):
+            mean_row = MeanRow(*self._run.predict(head, hidden_AD, cap))
+        return [
+            part_of(shortlist if is_shortlisted(each.codec) else mean_row, answers)
+            for each, _, answers in with_rows(passes)
+        ]
+
+
+def chances_of(passes: Sequence[Pass], count: int) -> Floats:
+    """So many for each of their answer positions."""
+    return np.concatenate([chances_for(each.hidden, each.layout.answer_positions, count) for each in passes])
 
 
 def with_rows(passes: Sequence[Pass]) -> list[tuple[Pass, slice, slice]]:

@@ -9,8 +9,7 @@ from dataclasses import dataclass
 from fleettune.model import footprint
 from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.batch import Layout
-from fleettune.model.codec import Codec, decode
-from fleettune.model.prediction import encode_prediction
+from fleettune.model.codec import Codec, decode, encode
 from fleettune.split.pool import SlotPool
 from fleettune.split.versions import VersionCache
 from fleettune.split.worker.engines import EngineLost
@@ -114,7 +113,8 @@ class Evaluator:
         with session.being_answered(), refusing_bad_tensors():
             under = version.weights, version.rank
             prediction = await self._versions.compute_under(*under, Head.predict, hidden_TD, layout)
-        return pb.PredictReply(version=version.number, **encode_prediction(prediction, Codec.EXACT)._asdict())
+        hidden, log_sum_exp = (encode(part, Codec.EXACT) for part in prediction)
+        return pb.PredictReply(version=version.number, hidden=hidden, log_sum_exp=log_sum_exp)
 
     def tidy(self, now: float) -> None:
         self._sessions = {name: each for name, each in self._sessions.items() if now < each.heard_at + PATIENCE_S}

@@ -309,6 +309,7 @@ class SplitServer:
         return pb.BackwardReply(
             stamp=request.stamp,
             gradient=result,
+            hidden=exchange.hidden,
             receipt=receipt,
             turnaround_s=exchange.turnaround_s,
             deadline_s=deadlines.deadline_s(self.worker.status.forward_s),

@@ -45,6 +45,8 @@ class Exchange:
     """The device's gradient, which the engine decodes, or None once its step has stopped waiting."""
     result: asyncio.Future[bytes | Refused] = field(default_factory=asyncio.Future)
     """The gradient at the cut."""
+    hidden: bytes = b""
+    """The head's input, which goes with that, for the device to report its loss."""
     arrived_at: float = field(default_factory=time.monotonic)
     predicted_at: float | None = None
     """Set while its gradient has yet to come."""

@@ -162,7 +162,13 @@ class ServerStep:
         elif prediction:
             stamp = slot.stamp
             stamp.replica, stamp.replica_step = step.replica, key[1]
-            slot.await_gradient(exchange, pb.ForwardReply(stamp=stamp, **unpack(prediction)._asdict()))
+            summary, hidden = unpack(prediction)
+            reply = pb.ForwardReply(stamp=stamp, prediction=summary)
+            if self._context.base.config.logit_cap:
+                reply.hidden = hidden
+            else:
+                exchange.hidden = hidden
+            slot.await_gradient(exchange, reply)
             return True
         return False
 

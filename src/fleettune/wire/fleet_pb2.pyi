@@ -576,24 +576,22 @@ class PredictReply(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     VERSION_FIELD_NUMBER: _builtins.int
-    MEAN_ROW_FIELD_NUMBER: _builtins.int
     HIDDEN_FIELD_NUMBER: _builtins.int
     LOG_SUM_EXP_FIELD_NUMBER: _builtins.int
     version: _builtins.int
-    mean_row: _builtins.bytes
     hidden: _builtins.bytes
+    """the head's input"""
     log_sum_exp: _builtins.bytes
     def __init__(
         self,
         *,
         version: _builtins.int = ...,
-        mean_row: _builtins.bytes = ...,
         hidden: _builtins.bytes = ...,
         log_sum_exp: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["hidden", b"hidden", "log_sum_exp", b"log_sum_exp", "mean_row", b"mean_row", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["hidden", b"hidden", "log_sum_exp", b"log_sum_exp", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2512,26 +2510,24 @@ class ForwardReply(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     STAMP_FIELD_NUMBER: _builtins.int
-    MEAN_ROW_FIELD_NUMBER: _builtins.int
+    PREDICTION_FIELD_NUMBER: _builtins.int
     HIDDEN_FIELD_NUMBER: _builtins.int
-    LOG_SUM_EXP_FIELD_NUMBER: _builtins.int
-    mean_row: _builtins.bytes
+    prediction: _builtins.bytes
+    """16 tokens for each answer position, or under the exact and half codecs the mean row"""
     hidden: _builtins.bytes
-    """with the next, only for the loss: left out of a step that the device's own layers skip"""
-    log_sum_exp: _builtins.bytes
+    """the head's input, only if the model caps its logits"""
     @_builtins.property
     def stamp(self) -> Global___Stamp: ...
     def __init__(
         self,
         *,
         stamp: Global___Stamp | None = ...,
-        mean_row: _builtins.bytes = ...,
+        prediction: _builtins.bytes = ...,
         hidden: _builtins.bytes = ...,
-        log_sum_exp: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["hidden", b"hidden", "log_sum_exp", b"log_sum_exp", "mean_row", b"mean_row", "stamp", b"stamp"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["hidden", b"hidden", "prediction", b"prediction", "stamp", b"stamp"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2566,11 +2562,14 @@ class BackwardReply(_message.Message):
 
     STAMP_FIELD_NUMBER: _builtins.int
     GRADIENT_FIELD_NUMBER: _builtins.int
+    HIDDEN_FIELD_NUMBER: _builtins.int
     RECEIPT_FIELD_NUMBER: _builtins.int
     TURNAROUND_S_FIELD_NUMBER: _builtins.int
     DEADLINE_S_FIELD_NUMBER: _builtins.int
     gradient: _builtins.bytes
     """left out of a step that the device's own layers skip"""
+    hidden: _builtins.bytes
+    """the head's input, for the loss, if the first reply lacked it; left out as the gradient is"""
     turnaround_s: _builtins.float
     """from this pass's prediction to its gradient, as the server timed it"""
     deadline_s: _builtins.float
@@ -2586,13 +2585,14 @@ class BackwardReply(_message.Message):
         *,
         stamp: Global___Stamp | None = ...,
         gradient: _builtins.bytes = ...,
+        hidden: _builtins.bytes = ...,
         receipt: Global___Sealed | None = ...,
         turnaround_s: _builtins.float = ...,
         deadline_s: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt", "stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["deadline_s", b"deadline_s", "gradient", b"gradient", "receipt", b"receipt", "stamp", b"stamp", "turnaround_s", b"turnaround_s"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["deadline_s", b"deadline_s", "gradient", b"gradient", "hidden", b"hidden", "receipt", b"receipt", "stamp", b"stamp", "turnaround_s", b"turnaround_s"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

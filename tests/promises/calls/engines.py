@@ -92,7 +92,7 @@ def passes_meet_their_weights(run: Run) -> Cases:
 def passes_are_bounded(run: Run) -> Cases:
     """G8. The bound is tight for a sum's first pass."""
     most = Counter[str]()
-    for call in (call for call in run.every("Forward") if "mean_row" in call.get("got", {})):
+    for call in (call for call in run.every("Forward") if "prediction" in call.get("got", {})):
         name, weight = call["sent"]["hidden"], run.tickets[call["got"]["stamp"][0]].get("weight", 0)
         most[name] = max(most[name], weight * sqrt(len(call["sent"]["lengths"])))
     for length, names in Evidence(run.witnessed).lengths:
@@ -121,7 +121,7 @@ def _is_every_layer(taken: list[Taken]) -> bool:
 
 def _stored_steps(run: Run) -> Iterator[StoredStep]:
     """Each with the passes that its devices sent for it, less those of no weight. None if there was no witness."""
-    predicted = (call for call in run.every("Forward") if "mean_row" in call.get("got", {}))
+    predicted = (call for call in run.every("Forward") if "prediction" in call.get("got", {}))
     sent = {(call["got"]["stamp"][0], *call["got"]["stamp"][3:]): call["sent"]["hidden"] for call in predicted}
     replays = run.replays()
     for update in run.replica_updates() if run.has_a_witness else ():

@@ -59,7 +59,7 @@ def no_step_is_skipped(run: Run) -> Cases:
         for call in (each for each in _own_calls(run, leg) if each.get("got")):
             step = call["sent"]["stamp"][2]
             if call["call"] == "Forward":
-                is_repeat = step == asked and "mean_row" not in call["got"]  # the first reply was lost
+                is_repeat = step == asked and "prediction" not in call["got"]  # the first reply was lost
                 is_sent_back_again = is_repeat and call["got"]["stamp"][2] <= due
                 is_in_turn = (step <= due or is_sent_back_again) and call["got"]["stamp"][2] <= step
                 yield unless(is_in_turn, f"leg {leg} skipped to step {step}")

@@ -124,7 +124,7 @@ class Run(Record):
 
     def passes(self, leg: int, steps: int) -> list[Line | None]:
         """For each of a leg's first steps, the last Forward that got a prediction."""
-        sent = {call["sent"]["stamp"][2]: call for call in self.legs[leg] if "mean_row" in call.get("got", {})}
+        sent = {call["sent"]["stamp"][2]: call for call in self.legs[leg] if "prediction" in call.get("got", {})}
         return [sent.get(step) for step in range(steps)]
 
     def examples_in(self, update: Line) -> list[str]:

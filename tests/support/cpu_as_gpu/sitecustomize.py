@@ -20,12 +20,14 @@ def claim_cpu():
     from fleettune.model.gpu.engine import Gpu
     from fleettune.model.gpu.half import GpuHalf
 
-    def predict(gpu, hidden_AD, sound=Gpu.predict):
+    def unless_out_of_memory(gpu, sound, *given):
         if Path(os.environ.get("NO_MEMORY", "")).is_file():
             raise torch.OutOfMemoryError
-        return sound(gpu, hidden_AD)
+        return sound(gpu, *given)
 
-    Gpu.predict, Gpu.spare_bytes = predict, lambda _: 1 << 30
+    Gpu.predict = partialmethod(unless_out_of_memory, Gpu.predict)
+    Gpu.shortlist = partialmethod(unless_out_of_memory, Gpu.shortlist)
+    Gpu.spare_bytes = lambda _: 1 << 30
     Gpu.__init__ = partialmethod(Gpu.__init__, dtype=torch.float32)
     for method in "forward", "backward", "predict", "write_sum":
         befall(method, GpuHalf, method)

@@ -5,10 +5,10 @@ import itertools
 import pickle
 from collections import defaultdict
 from types import SimpleNamespace
-from typing import NamedTuple
 
 import numpy as np
 
+from fleettune.model.prediction import EncodedPrediction
 from fleettune.model.probe import flat_probe
 from fleettune.model.stored_layer import Probes, StoredLayer
 from fleettune.split.worker.engines import EngineLost, Engines, Process
@@ -17,10 +17,6 @@ from fleettune.wire.steps import Tally
 
 PROBE = flat_probe(np.ones(8, np.float32))
 PROBES = Probes(PROBE.tolist(), PROBE.tolist())
-
-
-class NoPrediction(NamedTuple):
-    pass
 
 
 def passes_in(layer: StoredLayer) -> list[bytes]:
@@ -72,7 +68,7 @@ class ListingEngines:
     def forward(self, number, weights, passes, *_):
         ages = {*self._blocks[weights.block].values()}
         self._graphs[number] = weights.block, [(each.hidden, ages) for each in passes]
-        return [pickle.dumps(NoPrediction())] * len(passes)
+        return [pickle.dumps(EncodedPrediction(b"", b""))] * len(passes)
 
     def backward(self, number, keys, gradients, weights, new_sum, trays):
         prepared, passes = self._graphs.pop(number)

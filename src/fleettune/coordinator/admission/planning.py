@@ -8,7 +8,7 @@ from fleettune.ledger.records import Plan
 from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import ModelConfig
 from fleettune.model.footprint import device_bytes
-from fleettune.model.prediction import prediction_form, prediction_size
+from fleettune.model.prediction import prediction_size
 from fleettune.model.recipe import Recipe
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
@@ -77,9 +77,8 @@ class Planner:
 
     def _bytes_an_example(self, backlog: pb.Backlog) -> float:
         """Both ways together: activations, a prediction and its gradient, and the gradient at the cut."""
-        row = 1, self.config.width
-        size = encoded_size(row, self.codec)
-        prediction = prediction_size(row, *prediction_form(self.config, self.codec))
+        size = encoded_size((1, self.config.width), self.codec)
+        prediction = prediction_size(self.config, 1, self.codec)
         return 2 * size * backlog.mean_positions + (size + prediction) * backlog.mean_answer
 
 

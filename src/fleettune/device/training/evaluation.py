@@ -9,9 +9,9 @@ from fleettune.device.training.leg import TIMEOUT_S
 from fleettune.model.adapter import VERSION_CODEC, unpack
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, Tokens
-from fleettune.model.codec import Codec, encode
+from fleettune.model.codec import Codec, decode, encode
 from fleettune.model.halves import DeviceHalf
-from fleettune.model.prediction import EncodedPrediction, decode_prediction
+from fleettune.model.prediction import Prediction
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import Link
@@ -59,9 +59,11 @@ def losses_under(
         reply = link.call(ticket.server_address, calls.PREDICT, request, TIMEOUT_S)
         if reply.version != version:
             raise Refused(Reason.STALE_STAMP, f"version {reply.version} answered in place of {version}")
-        encoded = EncodedPrediction(reply.mean_row, reply.hidden, reply.log_sum_exp)
+        shape = layout.answer_positions, base.config.width
         with refusing_bad_tensors():
-            prediction = decode_prediction(encoded, (layout.answer_positions, base.config.width), Codec.EXACT)
+            prediction = Prediction(
+                decode(reply.hidden, shape, Codec.EXACT), decode(reply.log_sum_exp, shape[:1], Codec.EXACT)
+            )
         starts = np.cumsum([0, *layout.answers[:-1]])
         sums = np.add.reduceat([half.losses(prediction) * batch.scored_A, batch.scored_A], starts, axis=1)
         return (sums[0] / sums[1]).tolist()

@@ -1,6 +1,5 @@
 """One leg as the device runs it: open a slot, step until the examples or the round run out, and get a receipt."""
 
-import math
 import time
 from collections.abc import Callable, Iterator
 from itertools import groupby
@@ -18,7 +17,7 @@ from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, decode, encode, encode_activations
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.heap import keep_freed_memory, return_freed_memory
-from fleettune.model.prediction import EncodedPrediction, decode_mean_row, decode_prediction, prediction_form
+from fleettune.model.prediction import decode_hidden, decode_summary
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call, Reply, Request
@@ -194,24 +193,23 @@ class Leg:
         """A step's two trips."""
         size = step_bytes(self._base.config, self.ticket, batch.layout, tries=1)
         forward, stamp, width = self._call(calls.FORWARD, request, size), self._stamp, self._base.config.width
-        if not forward.mean_row and forward.stamp.leg == stamp.leg and forward.stamp.step < stamp.step:
+        if not forward.prediction and forward.stamp.leg == stamp.leg and forward.stamp.step < stamp.step:
             self.steps = forward.stamp.step
             return
         stamp.replica, stamp.replica_step = forward.stamp.replica, forward.stamp.replica_step
         check_stamp(forward.stamp, stamp)
-        prediction = EncodedPrediction(forward.mean_row, forward.hidden, forward.log_sum_exp)
+        form = self._base.config, batch.layout.answer_positions, self._codec
         with refusing_bad_tensors():
-            shape = batch.layout.answer_positions, width
-            codec, has_loss = prediction_form(self._base.config, self._codec, trains)
-            if has_loss:
-                loss, gradient_AD = half.loss(decode_prediction(prediction, shape, codec))
-            else:
-                loss, gradient_AD = math.nan, half.gradient(decode_mean_row(prediction.mean_row, shape, self._codec))
+            summary = decode_summary(forward.prediction, *form)
+            hidden_AD = decode_hidden(forward.hidden, *form) if self._base.config.logit_cap else None
+        gradient_AD = half.gradient(summary, hidden_AD)
         backward = self._call(
             calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=encode(gradient_AD, self._codec)), size
         )
         check_stamp(backward.stamp, stamp)
         if trains and self.steps not in self._losses:  # a step that is taken again is in the device's sum already
+            with refusing_bad_tensors():
+                loss = half.loss(summary, decode_hidden(forward.hidden or backward.hidden, *form))
             gradient_TD = self._decode(backward.gradient, batch.layout.positions, width)
             added = half.backward(np.zeros_like(gradient_TD) if self.ticket.is_private else gradient_TD)
             self._beyond_receipt[self.steps] = encode(added[None], update_codec(self._codec))

@@ -15,7 +15,7 @@ from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, decode, encode, encode_and_round
 from fleettune.model.halves import DeviceHalf
-from fleettune.model.prediction import EncodedPrediction, decode_prediction, prediction_form
+from fleettune.model.prediction import EncodedPrediction, decode_hidden, decode_summary
 from fleettune.model.recipe import Recipe
 from fleettune.model.server_half import Pass, ServerHalf
 from fleettune.model.tokens import Encoded, Encoder
@@ -73,8 +73,8 @@ def overhear_leg(cut: int, base: BaseModel, examples: Sequence[Encoded], codec: 
         hidden, hidden_TD = encode_and_round(device.forward(batch), codec)
         (reply,), _ = server.forward([Pass(batch.layout, hidden, b"", codec, True)], keep_graph=False)
         assert isinstance(reply, EncodedPrediction)
-        shape = batch.layout.answer_positions, server.width
-        prediction = decode_prediction(reply, shape, prediction_form(base.config, codec)[0])
-        gradient_AD = sent(device.loss(prediction)[1])
-        rebuilt += eavesdropper.rebuild(batch.layout, hidden_TD, prediction.mean_row_AD, gradient_AD)
+        form = base.config, batch.layout.answer_positions, codec
+        summary = decode_summary(reply.summary, *form)
+        gradient_AD = sent(device.gradient(summary, decode_hidden(reply.hidden, *form)))
+        rebuilt += eavesdropper.rebuild(batch.layout, hidden_TD, summary, gradient_AD)
     return rebuilt

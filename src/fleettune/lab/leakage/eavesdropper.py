@@ -13,6 +13,7 @@ from fleettune.model.adapter import Adapter
 from fleettune.model.arrays import Floats, Indices
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
+from fleettune.model.prediction import MeanRow, Summary
 from fleettune.model.projection import Start
 from fleettune.model.stack import Stack
 
@@ -30,9 +31,9 @@ class Eavesdropper:
         self._layers = Stack(Start(base, version, rank=1), range(cut), kernels.for_model(base.config))
         self._probe_DV = self._fit_probe()
 
-    def rebuild(self, layout: Layout, hidden_TD: Floats, mean_row_AD: Floats, gradient_AD: Floats) -> list[Indices]:
+    def rebuild(self, layout: Layout, hidden_TD: Floats, summary: Summary, gradient_AD: Floats) -> list[Indices]:
         """The token ids of each of a step's examples."""
-        label_rows_AD = torch.from_numpy(mean_row_AD - len(gradient_AD) * gradient_AD)
+        label_rows_AD = torch.from_numpy(self._mean_row(summary) - len(gradient_AD) * gradient_AD)
         completions = torch.cdist(label_rows_AD, self._head_VD).argmin(dim=1).split(layout.answers)
         examples = []
         for own_TD, completion in zip(torch.tensor(hidden_TD).split(layout.lengths), completions, strict=True):
@@ -41,6 +42,12 @@ class Eavesdropper:
                 prompt.append(self._next_token(prompt, seen_D))
             examples.append(np.array(prompt + completion.tolist()))
         return examples
+
+    def _mean_row(self, summary: Summary) -> Floats:
+        """As the device forms it from what it was sent."""
+        if isinstance(summary, MeanRow):
+            return summary.mean_row_AD
+        return np.einsum("ak,akd->ad", summary.weights_AK, self._head_VD.numpy()[summary.tokens_AK])
 
     def _fit_probe(self) -> torch.Tensor:
         """A linear guess at the token behind an activation, fitted on random tokens. It only orders the search."""

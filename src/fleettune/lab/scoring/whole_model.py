@@ -81,7 +81,9 @@ class WholeModel:
         total = 0.0
         for batch in corpus.batches(rows):
             output_AD, _ = self.stack.forward(self._base.embed(batch.inputs_T), batch.layout, False)
-            total += self._head(output_AD, batch)[0]
+            normed_AD, cap = self._run.normalize(output_AD, self._norm), self._base.config.logit_cap
+            logits_A, _ = self._base.logits_of(batch.labels_A, normed_AD)
+            total += float((self._run.log_sum_exp(self._base.head, normed_AD, cap) - logits_A)[batch.scored_A].sum())
         return total
 
     def gradient(self, corpus: Corpus, rows: Indices) -> Floats:
@@ -89,13 +91,13 @@ class WholeModel:
         total = np.zeros_like(self.stack.parameters)
         for batch in corpus.batches(rows):
             output_AD, graphs = self.stack.forward(self._base.embed(batch.inputs_T), batch.layout)
-            gradient_AD = self._run.normalize_gradient(output_AD, self._norm, self._head(output_AD, batch)[1])
+            gradient_AD = self._run.normalize_gradient(output_AD, self._norm, self._errors(output_AD, batch))
             total += self.stack.backward(graphs, gradient_AD)[1]
         return total
 
-    def _head(self, output_AD: Floats, batch: Batch) -> tuple[float, Floats]:
+    def _errors(self, output_AD: Floats, batch: Batch) -> Floats:
+        """The gradient at the head's input, from the whole softmax."""
         normed_AD = self._run.normalize(output_AD, self._norm)
-        logits_A, label_rows_AD = self._base.logits_of(batch.labels_A, normed_AD)
-        mean_row_AD, log_sum_exp_A = self._run.predict(self._base.head, normed_AD, self._base.config.logit_cap)
-        losses_A = log_sum_exp_A - logits_A
-        return float(losses_A[batch.scored_A].sum()), (mean_row_AD - label_rows_AD) * batch.scored_A[:, None]
+        _, label_rows_AD = self._base.logits_of(batch.labels_A, normed_AD)
+        mean_row_AD, _ = self._run.predict(self._base.head, normed_AD, self._base.config.logit_cap)
+        return (mean_row_AD - label_rows_AD) * batch.scored_A[:, None]

@@ -16,6 +16,7 @@ from fleettune.model.gpu.packing import Packing, bounds
 from fleettune.model.gpu.pointwise import SOFTMAX_TIMES, softmax_of_the_rest
 from fleettune.model.gpu.projection import Matrix, Projection, fused
 from fleettune.model.gpu.recurrent import ARITHMETIC, Order
+from fleettune.model.gpu.shortlist import choose_tokens, padding_for
 from fleettune.model.gpu.transfers import upload
 from fleettune.model.rope import rope_angles
 from fleettune.model.weights import Weight
@@ -50,7 +51,9 @@ class Gpu:
         self._constants = {
             layer: {role: self.tensor(x.copy()) for role, x in base.constants(layer).items()} for layer in layers
         }
-        self._head_VD = self._stacked([base.head], torch.float16 if dtype == torch.bfloat16 else dtype)
+        head_VD = self._stacked([base.head], torch.float16 if dtype == torch.bfloat16 else dtype)
+        self._padded_head_VD = torch.nn.functional.pad(head_VD, (0, 0, 0, padding_for(len(head_VD))))
+        del head_VD
         self.free_bytes = torch.cuda.mem_get_info(self.device)[0] if self.device.type == "cuda" else 1 << 32
         """What the model has left of its memory."""
 
@@ -133,7 +136,7 @@ class Gpu:
 
         The device subtracts its label's row, so the likeliest word is done apart, in float32.
         """
-        means, log_sum_exps, head_VD = [], [], self._head_VD
+        means, log_sum_exps, head_VD = [], [], self._padded_head_VD[: self.config.vocab]
         for some_AD in hidden_AD.tensor_split(-(-len(hidden_AD) // _ANSWERS_AT_ONCE)):
             best_A, rest_A, weights_AV = softmax_of_the_rest(some_AD.to(head_VD.dtype) @ head_VD.T)
             best_AD, rest_AD = head_VD[best_A].float(), (weights_AV @ head_VD).float() / SOFTMAX_TIMES
@@ -141,6 +144,19 @@ class Gpu:
             log_sum_exps.append(logit_A.logaddexp(rest_A))
             means.append(best_AD.lerp(rest_AD, (rest_A - logit_A).sigmoid()[:, None]))
         return torch.cat(means), torch.cat(log_sum_exps)
+
+    def shortlist(self, hidden_AD: Tensor, chances_AC: Tensor) -> tuple[Tensor, Tensor]:
+        """A `Shortlist`'s parts. Logits in float16 choose the tokens, and the likeliest get theirs in float32."""
+        tokens, logits, head_VD = [], [], self._padded_head_VD
+        parts = -(-len(hidden_AD) // _ANSWERS_AT_ONCE)
+        for some_AD, some_AC in zip(hidden_AD.tensor_split(parts), chances_AC.tensor_split(parts), strict=True):
+            logits_AV = some_AD.to(head_VD.dtype) @ head_VD.T
+            logits_AV[:, self.config.vocab :] = -torch.inf
+            likeliest_AL, drawn_AM, rest_A1 = choose_tokens(logits_AV, some_AC)
+            best_AL = (head_VD[likeliest_AL] * some_AD[:, None]).sum(2)
+            tokens.append(torch.cat([likeliest_AL, drawn_AM], 1).int())
+            logits.append(torch.cat([best_AL, rest_A1], 1))
+        return torch.cat(tokens), torch.cat(logits)
 
     def _stacked(self, weights: Sequence[Weight], dtype: torch.dtype) -> Tensor:
         return torch.cat([self.tensor(tile).to(dtype) for weight in weights for _, tile in weight.tiles()])

@@ -25,12 +25,23 @@ from fleettune.model.gpu.packing import FILLER
 from fleettune.model.gpu.plain import PlainHalf
 from fleettune.model.gpu.pointwise import scaled_sum
 from fleettune.model.gpu.projection import fused
+from fleettune.model.gpu.shortlist import CHANCES
 from fleettune.model.gpu.transfers import Pending, download
 from fleettune.model.gradient_sum import SHORTEST
-from fleettune.model.kernels.portable import BLOCK
-from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction
+from fleettune.model.kernels.portable import BLOCK, Shortlist
+from fleettune.model.prediction import (
+    SHORTLIST_BYTES,
+    EncodedPrediction,
+    MeanRow,
+    Prediction,
+    Summary,
+    encode_summary,
+    hidden_codec,
+    is_shortlisted,
+    part_of,
+)
 from fleettune.model.recipe import pass_length
-from fleettune.model.server_half import Pass, with_rows
+from fleettune.model.server_half import Pass, chances_of, with_rows
 from fleettune.model.stack import Stack
 
 MOST_PASSES, MOST_POSITIONS, PRODUCT_SHARE = 256, 16_384, 0.09
@@ -124,10 +135,9 @@ class GpuHalf(PlainHalf):
     def predict(self, hidden_TD: Floats, layout: Layout) -> Prediction:
         with suppress(torch.OutOfMemoryError):
             hidden_AD, _ = self._through_layers(self._gpu.tensor(hidden_TD), [layout], keep_graph=False)
-            mean_row_AD, log_sum_exp_A = self._gpu.predict(hidden_AD)
-            return Prediction(
-                *(x[: layout.answer_positions] for x in download(mean_row_AD, hidden_AD, log_sum_exp_A)())
-            )
+            _, logits_AL = self._gpu.shortlist(hidden_AD, hidden_AD.new_zeros(len(hidden_AD), CHANCES))
+            wait = download(hidden_AD, logits_AL.logsumexp(1))
+            return Prediction(*(x[: layout.answer_positions] for x in wait()))
         raise BadTensor(_NO_MEMORY)
 
     def forward(self, passes: Sequence[Pass], keep_graph: bool) -> tuple[Sequence[EncodedPrediction | BadTensor], Any]:
@@ -244,22 +254,37 @@ class GpuHalf(PlainHalf):
         return lambda: [encode(wait()[0][rows], codec) for rows in tensors]
 
     def _predictions(self, passes: list[Pass], hidden_AD: Tensor) -> Replies:
-        """The predictions, as `encode_prediction` gives them."""
-        mean_row_AD, log_sum_exp_A = self._gpu.predict(hidden_AD)
-        if has_blocks := self._has_blocks(codec := passes[0].codec):
-            coarse, hidden = encode_rows(mean_row_AD, Codec.INT8), encode_rows(hidden_AD, Codec.INT4)
-            fine = encode_rows(mean_row_AD - decode_rows(*coarse, Codec.INT8), Codec.INT4)
-            log_sum_exp_A += ((decode_rows(*hidden, Codec.INT4) - hidden_AD) * mean_row_AD).sum(1)
-            wait = download(*coarse, *fine, *hidden, log_sum_exp_A)
+        codec = passes[0].codec
+        if is_shortlisted(codec):
+            chances_AC = np.pad(chances_of(passes, CHANCES), ((0, FILLER.answer_positions), (0, 0)))
+            wait = download(*self._gpu.shortlist(hidden_AD, self._gpu.tensor(chances_AC)))
         else:
-            wait = download(mean_row_AD, hidden_AD, log_sum_exp_A)
+            wait = download(*self._gpu.predict(hidden_AD))
+        with_loss = [answers for each, _, answers in with_rows(passes) if each.with_loss]
+        hiddens = self._encode(hidden_AD, with_loss, hidden_codec(self._gpu.config, codec))
+        form = Shortlist if is_shortlisted(codec) else MeanRow
+        return lambda: encoded_predictions(passes, form(*wait()), hiddens())
 
-        def reply(parts: list[np.ndarray], rows: slice, with_loss: bool) -> EncodedPrediction | BadTensor:
-            if not np.isfinite(values_A := parts[-1][rows]).all():
-                return BadTensor("the prediction is not finite")
-            if not has_blocks:
-                return encode_prediction(Prediction(*(x[rows] for x in parts)), codec, with_loss)
-            coarse, fine, hidden = (Blocks(*parts[first : first + 2]).bytes_of(rows) for first in (0, 2, 4))
-            return EncodedPrediction(coarse + fine, *((hidden, values_A.tobytes()) if with_loss else (b"", b"")))
 
-        return lambda: [reply(parts, rows, x.with_loss) for parts in [wait()] for x, _, rows in with_rows(passes)]
+@np.errstate(all="ignore")
+def encoded_predictions(
+    passes: Sequence[Pass], whole: Summary, hiddens: list[bytes]
+) -> list[EncodedPrediction | BadTensor]:
+    """The replies to passes of one codec, given the head's input of those that are `with_loss`.
+
+    One thread serves a GPU, so the shortlists are encoded all at once.
+    """
+    codec, next_hidden = passes[0].codec, iter(hiddens)
+    shortlists = encode_summary(whole, codec) if is_shortlisted(codec) else b""
+    is_finite_A = np.isfinite(whole.log_sum_exp_A)
+    replies: list[EncodedPrediction | BadTensor] = []
+    for each, _, answers in with_rows(passes):
+        hidden = next(next_hidden) if each.with_loss else b""
+        if not is_finite_A[answers].all():
+            replies.append(BadTensor("the prediction is not finite"))
+        elif shortlists:
+            own = shortlists[answers.start * SHORTLIST_BYTES : answers.stop * SHORTLIST_BYTES]
+            replies.append(EncodedPrediction(own, hidden))
+        else:
+            replies.append(EncodedPrediction(encode_summary(part_of(whole, answers), codec), hidden))
+    return replies

@@ -111,14 +111,26 @@ def gate_gradient(gate_up_TO: Tensor, of_product: Tensor, config: ModelConfig) -
     return pull(of_product)[0], product_TF
 
 
-@compiled
 def softmax_of_the_rest(logits_AV: Tensor) -> tuple[Tensor, Tensor, Tensor]:
-    """The likeliest word, and among all the others, the log-sum-exp and `SOFTMAX_TIMES` their softmax."""
+    """The likeliest word, and among all the others, the log-sum-exp and `SOFTMAX_TIMES` their softmax.
+
+    Only the exact and half codecs need it, so it is not worth compiling at each start.
+    """
     best_A = logits_AV.argmax(1)
     is_best_AV = torch.arange(logits_AV.shape[1], device=logits_AV.device) == best_A[:, None]
     rest_AV = logits_AV.float().masked_fill(is_best_AV, -torch.inf)
     log_sum_exp_A = rest_AV.logsumexp(1)
     return best_A, log_sum_exp_A, (SOFTMAX_TIMES * (rest_AV - log_sum_exp_A[:, None]).exp()).to(logits_AV.dtype)
+
+
+@compiled
+def peak_of_each_block(logits_ABW: Tensor) -> Tensor:
+    return logits_ABW.amax(2)
+
+
+@compiled
+def log_sum_exp_of_each_block(logits_ABW: Tensor) -> Tensor:
+    return logits_ABW.float().logsumexp(2)
 
 
 @compiled

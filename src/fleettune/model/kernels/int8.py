@@ -13,13 +13,23 @@ import numpy as np
 from fleettune.model.arrays import Factors, Floats, Indices
 from fleettune.model.kernels import packed
 from fleettune.model.kernels.compiled import Compiled
-from fleettune.model.kernels.portable import ACTIVATIONS, BLOCK, Operand, Outer
+from fleettune.model.kernels.portable import (
+    ACTIVATIONS,
+    BLOCK,
+    DRAWN,
+    LIKELIEST,
+    WORDS_AT_ONCE,
+    Operand,
+    Outer,
+    Shortlist,
+    count_runs,
+    log_of_the_rest,
+    soft_cap,
+)
 from fleettune.model.weights import Weight, widen
 from fleettune.progress import note_progress
 
 _THIN = 32  # as in products.h
-_RUN = 512  # of the head's rows: their logits stay in the cache, and their weights share a scale
-_CANDIDATES = 8
 
 
 class _Adapted(NamedTuple):
@@ -106,33 +116,33 @@ class Int8(Compiled):
         self._build.gate_gradient(saved, gradient_TF, *ACTIVATIONS[activation], *gradients)
         return gradients
 
-    def predict(self, head: Weight, hidden_AD: Floats, cap: float = 0.0) -> tuple[Floats, Floats]:
-        (answers, width), build, hidden = hidden_AD.shape, self._build, self.operand(hidden_AD)
-        to_logits = self._packed(head, self._rows_in_runs).words.reshape(-1, _RUN, width // 4 + 1)
-        from_logits = self._packed(head, self._columns_in_runs).words.reshape(-1, width, _RUN // 4 + 1)
-        logits_AV, weights = self.empty(answers, _RUN), self._empty_operand(answers, _RUN)
-        peak_A, total_A = np.full(answers, -np.inf, np.float32), np.zeros(answers, np.float32)
-        (sum_AD := self.empty(answers, width)).fill(0)
-        for rows, to_run, from_run in zip(_runs(head.mapped), to_logits, from_logits, strict=True):
+    def shortlist(self, head: Weight, hidden_AD: Floats, chances_AR: Floats, cap: float = 0.0) -> Shortlist:
+        """Rounded logits choose the tokens. The likeliest then get exact ones, on which a small gradient rests."""
+        (answers, width), vocab, build, hidden = hidden_AD.shape, head.shape[0], self._build, self.operand(hidden_AD)
+        to_logits = self._packed(head, self._rows_in_runs).words.reshape(-1, WORDS_AT_ONCE, width // 4 + 1)
+        logits_AV, tokens_AK = self.empty(answers, WORDS_AT_ONCE), np.zeros((answers, LIKELIEST + DRAWN), np.int32)
+        best_AL, rest_A = np.full((answers, LIKELIEST), -np.inf, np.float32), np.zeros(answers, np.float32)
+        firsts = range(0, vocab, WORDS_AT_ONCE)
+        for first, to_run, chances_A in zip(firsts, to_logits, chances_AR.T.copy(), strict=True):
             note_progress()
             build.multiply(hidden, to_run, None, logits_AV)
-            is_half = head.dtype == "F16"
-            build.softmax_run(logits_AV, hidden_AD, rows, len(rows), is_half, peak_A, total_A, sum_AD, weights, cap)
-            build.multiply(weights, from_run, sum_AD, sum_AD)
-        return sum_AD / total_A[:, None], peak_A + np.log(total_A)
+            words = min(WORDS_AT_ONCE, vocab - first)
+            build.shortlist_run(logits_AV, first, words, cap, chances_A, tokens_AK, best_AL, rest_A)
+        rest_A = log_of_the_rest(rest_A, best_AL)
+        for some_AD, some_AK, out_AL in zip(*(_runs(x, BLOCK) for x in (hidden_AD, tokens_AK, best_AL)), strict=True):
+            np.vecdot(widen(head.mapped[some_AK[:, :LIKELIEST]]), some_AD[:, None], out=out_AL)
+        return Shortlist(tokens_AK.astype(np.int64), np.column_stack([soft_cap(best_AL, cap), rest_A]))
+
+    def log_sum_exp(self, head: Weight, hidden_AD: Floats, cap: float = 0.0) -> Floats:
+        return self._undrawn_shortlist(head, hidden_AD, cap).log_sum_exp_A
 
     def likeliest(self, head: Weight, hidden_AD: Floats) -> Indices:
-        """Rounded logits name a few candidates, and their exact ones decide."""
-        to_logits, best = self._packed(head, self._rows_in_runs).words, []
-        for some_AD in _runs(hidden_AD, BLOCK):
-            note_progress()
-            self._build.multiply(
-                self.operand(some_AD), to_logits, None, out := self.empty(len(some_AD), len(to_logits))
-            )
-            candidates_AC = out[:, : head.shape[0]].argpartition(-_CANDIDATES)[:, -_CANDIDATES:]
-            logits_AC = np.vecdot(widen(head.mapped[candidates_AC]), some_AD[:, None])
-            best.append(candidates_AC[np.arange(len(some_AD)), logits_AC.argmax(axis=1)])
-        return np.concatenate(best)
+        tokens_AK, logits_AL = self._undrawn_shortlist(head, hidden_AD)
+        return tokens_AK[np.arange(len(tokens_AK)), logits_AL[:, :LIKELIEST].argmax(axis=1)]
+
+    def _undrawn_shortlist(self, head: Weight, hidden_AD: Floats, cap: float = 0.0) -> Shortlist:
+        """For a caller that has no use for the drawn tokens."""
+        return self.shortlist(head, hidden_AD, np.zeros((len(hidden_AD), count_runs(head.shape[0])), np.float32), cap)
 
     def _empty_operand(self, rows: int, values: int) -> Operand:
         return self.empty(rows, values // 4 + 2)
@@ -161,11 +171,7 @@ class Int8(Compiled):
 
     @staticmethod
     def _rows_in_runs(stored: np.ndarray) -> Iterator[np.ndarray]:
-        return (np.pad(run, ((0, _RUN - len(run)), (0, 0))) for run in _runs(stored))
-
-    @staticmethod
-    def _columns_in_runs(stored: np.ndarray) -> Iterator[np.ndarray]:
-        return (run.T for run in Int8._rows_in_runs(stored))
+        return (np.pad(run, ((0, WORDS_AT_ONCE - len(run)), (0, 0))) for run in _runs(stored))
 
 
 def _shapes(outputs: int, inputs: int, rank: int, merged: bool) -> list[tuple[int, int]]:
@@ -181,5 +187,5 @@ def _padded(rows: int) -> int:
     return rows + -rows % _THIN
 
 
-def _runs(matrix: np.ndarray, rows: int = _RUN) -> Iterator[np.ndarray]:
+def _runs(matrix: np.ndarray, rows: int = WORDS_AT_ONCE) -> Iterator[np.ndarray]:
     return (matrix[first : first + rows] for first in range(0, len(matrix), rows))

@@ -1,5 +1,6 @@
 """The primitives in plain numpy, for any model on any machine. The other builds are held to these."""
 
+import math
 from collections.abc import Iterator, Sequence
 from functools import reduce
 from typing import Any, NamedTuple
@@ -7,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fleettune.model.arrays import Factors, Floats, Indices
-from fleettune.model.weights import Weight
+from fleettune.model.weights import Weight, is_kept
 from fleettune.progress import note_progress
 
 Operand = Any
@@ -20,7 +21,10 @@ ACTIVATIONS = {"silu": (1.0, 0.0), "gelu_pytorch_tanh": (1.5957691216, 0.0713548
 BLOCK = 64
 _SIGNS = np.array([1 - 2 * (0x9E3779B97F4A7C15 >> bit & 1) for bit in range(BLOCK)])
 ROTATION = (_SIGNS[:, None] * reduce(np.kron, [np.array([[1, 1], [1, -1]])] * 6) / 8).astype(np.float32)
-_WORDS_AT_ONCE = 512
+WORDS_AT_ONCE = 512
+"""A run of the head's rows. Their logits stay in the cache."""
+LIKELIEST, DRAWN = 8, 8
+"""The tokens of a `Shortlist`, as in products.h."""
 _POSITIONS_AT_ONCE = 256
 _QUERIES_AT_ONCE = 64
 
@@ -46,6 +50,24 @@ class Outer(NamedTuple):
 
     thin: Floats
     x: Operand
+
+
+class Shortlist(NamedTuple):
+    """A few tokens that stand for each position's whole softmax."""
+
+    tokens_AK: Indices  # the `LIKELIEST`, and then those `DRAWN` from the rest, each with the chance of its weight
+    logits_AL: Floats  # those of the likeliest, and then the log-sum-exp of the rest
+
+    @property
+    def log_sum_exp_A(self) -> Floats:
+        peak_A = self.logits_AL.max(axis=1)
+        return peak_A + np.log(np.exp(self.logits_AL - peak_A[:, None]).sum(axis=1))
+
+    @property
+    def weights_AK(self) -> Floats:
+        """The drawn tokens share the rest's weight. So on average over the draws, each word weighs its softmax."""
+        shares_AL = np.exp(self.logits_AL - self.log_sum_exp_A[:, None])
+        return np.hstack([shares_AL[:, :LIKELIEST], np.repeat(shares_AL[:, LIKELIEST:] / DRAWN, DRAWN, axis=1)])
 
 
 def soft_cap(x: Floats, cap: float) -> Floats:
@@ -176,18 +198,53 @@ class Kernels:
         """
         peak_A1 = np.full((len(hidden_AD), 1), -np.inf, np.float32)
         total_A1, sum_AD = np.zeros_like(peak_A1), np.zeros_like(hidden_AD)
-        for _, tile in head.tiles():
-            note_progress()
-            for first in range(0, len(tile), _WORDS_AT_ONCE):
-                rows_VD = tile[first : first + _WORDS_AT_ONCE]
-                logits_AV = soft_cap(hidden_AD @ rows_VD.T, cap)
-                last_peak_A1, peak_A1 = peak_A1, np.maximum(peak_A1, logits_AV.max(axis=1, keepdims=True))
-                weights_AV = logits_AV - peak_A1
-                np.exp(weights_AV, out=weights_AV)
-                shrink_A1 = np.exp(last_peak_A1 - peak_A1)
-                total_A1 = total_A1 * shrink_A1 + weights_AV.sum(axis=1, keepdims=True)
-                sum_AD = sum_AD * shrink_A1 + times_cap_slope(weights_AV, logits_AV, cap) @ rows_VD
+        for _, rows_VD in _runs_of(head):
+            logits_AV = soft_cap(hidden_AD @ rows_VD.T, cap)
+            last_peak_A1, peak_A1 = peak_A1, np.maximum(peak_A1, logits_AV.max(axis=1, keepdims=True))
+            weights_AV = logits_AV - peak_A1
+            np.exp(weights_AV, out=weights_AV)
+            shrink_A1 = np.exp(last_peak_A1 - peak_A1)
+            total_A1 = total_A1 * shrink_A1 + weights_AV.sum(axis=1, keepdims=True)
+            sum_AD = sum_AD * shrink_A1 + times_cap_slope(weights_AV, logits_AV, cap) @ rows_VD
         return sum_AD / total_A1, (peak_A1 + np.log(total_A1))[:, 0]
+
+    def shortlist(self, head: Weight, hidden_AD: Floats, chances_AR: Floats, cap: float = 0.0) -> Shortlist:
+        """Picks the likeliest words and draws others, in one sweep over the head. The logits are never held whole.
+
+        `chances_AR` has a uniform number from 0 to 1 for each position and each run of `WORDS_AT_ONCE` words. A run
+        takes over each draw with the chance of its share of the rest so far, so all words end with their fair chance.
+        """
+        tokens_AK = np.zeros((len(hidden_AD), LIKELIEST + DRAWN), np.int64)
+        best_AL = np.full((len(hidden_AD), LIKELIEST), -np.inf, np.float32)
+        rest_A1 = np.zeros_like(best_AL[:, :1])  # in units of the weight of the last of the likeliest
+        for (first, rows_VD), chances_A in zip(_runs_of(head), chances_AR.T, strict=True):
+            last_floor_A1 = best_AL[:, -1:]
+            logits_AV = np.hstack([best_AL, soft_cap(hidden_AD @ rows_VD.T, cap)])
+            places_AL = np.argpartition(-logits_AV, LIKELIEST - 1)[:, :LIKELIEST]  # the least of them comes last
+            best_AL = np.take_along_axis(logits_AV, places_AL, 1)
+            np.put_along_axis(logits_AV, places_AL, -np.inf, 1)
+            passed_AV = np.exp(logits_AV - best_AL[:, -1:]).cumsum(axis=1)
+            rest_A1 = rest_A1 * np.exp(last_floor_A1 - best_AL[:, -1:]) + passed_AV[:, -1:]
+            marks_AM = (chances_A[:, None] + np.arange(DRAWN, dtype=np.float32) / DRAWN) % 1 * rest_A1
+            owners, draws = np.nonzero(marks_AM < passed_AV[:, -1:])
+            marked = (passed_AV[owners] > marks_AM[owners, draws, None]).argmax(axis=1)
+            words_AV = np.hstack(
+                [tokens_AK[:, :LIKELIEST], np.tile(first + np.arange(len(rows_VD)), (len(best_AL), 1))]
+            )
+            tokens_AK[owners, LIKELIEST + draws] = words_AV[owners, marked]
+            tokens_AK[:, :LIKELIEST] = np.take_along_axis(words_AV, places_AL, 1)
+        rest_A, order_AL = log_of_the_rest(rest_A1[:, 0], best_AL), np.argsort(-best_AL)
+        tokens_AK[:, :LIKELIEST] = np.take_along_axis(tokens_AK, order_AL, 1)
+        return Shortlist(tokens_AK, np.column_stack([np.take_along_axis(best_AL, order_AL, 1), rest_A]))
+
+    def log_sum_exp(self, head: Weight, hidden_AD: Floats, cap: float = 0.0) -> Floats:
+        log_sum_exp_A = np.full(len(hidden_AD), -np.inf, np.float32)
+        for _, rows_VD in _runs_of(head):
+            logits_AV = soft_cap(hidden_AD @ rows_VD.T, cap)
+            peak_A = np.maximum(log_sum_exp_A, logits_AV.max(axis=1))
+            total_A = np.exp(log_sum_exp_A - peak_A) + np.exp(logits_AV - peak_A[:, None]).sum(axis=1)
+            log_sum_exp_A = peak_A + np.log(total_A)
+        return log_sum_exp_A
 
     def likeliest(self, head: Weight, hidden_AD: Floats) -> Indices:
         """The token with the highest logit."""
@@ -273,6 +330,23 @@ def _turned(x: Floats, heads: Heads, places: slice, direction: int) -> Floats:
     half, cosine, sine = x.shape[-1] // 2, heads.cosine[places], direction * heads.sine[places]
     first, second = x[..., :half], x[..., half:]
     return np.concatenate([first * cosine - second * sine, second * cosine + first * sine], axis=-1)
+
+
+def count_runs(vocab: int) -> int:
+    return math.ceil(vocab / WORDS_AT_ONCE)
+
+
+def log_of_the_rest(rest_A: Floats, best_AL: Floats) -> Floats:
+    """The log-sum-exp of words that together weigh so many times the last of the likeliest."""
+    return best_AL[:, -1] + np.log(np.maximum(rest_A, np.finfo(np.float32).tiny))
+
+
+def _runs_of(head: Weight) -> Iterator[tuple[int, Floats]]:
+    """Each run's first word, and its rows."""
+    for first in range(0, head.shape[0], WORDS_AT_ONCE):
+        note_progress()
+        last = min(first + WORDS_AT_ONCE, head.shape[0])
+        yield first, head.values[first:last] if is_kept(head.shape) else head.read(first, last)
 
 
 def _runs(count: int, most: int) -> Iterator[slice]:

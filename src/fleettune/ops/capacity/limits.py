@@ -12,7 +12,7 @@ from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import ModelConfig
 from fleettune.model.footprint import device_bytes, device_flops, server_flops, stored_bytes
-from fleettune.model.prediction import prediction_form, prediction_size
+from fleettune.model.prediction import prediction_size
 from fleettune.model.recipe import Recipe
 from fleettune.ops.capacity.device_kinds import SIZE_SPREAD
 from fleettune.wire.tensors import SHORT_EXAMPLE, max_positions
@@ -164,12 +164,9 @@ def _rank(group: Devices, work: Work) -> int:
 
 def _pass_bytes(work: Work, codec: Codec, skips: int) -> float:
     """A pass's mean traffic, both ways. A pass that skips the device's layers gets no loss and no gradient back."""
-    size = encoded_size(row := (1, work.config.width), codec)
-    full = 2 * work.positions * size + work.answers * (
-        size + prediction_size(row, *prediction_form(work.config, codec))
-    )
-    light_form = prediction_form(work.config, codec, with_loss=False)
-    skipped = work.positions * size + work.answers * (size + prediction_size(row, *light_form))
+    size = encoded_size((1, work.config.width), codec)
+    full = 2 * work.positions * size + work.answers * (size + prediction_size(work.config, 1, codec))
+    skipped = work.positions * size + work.answers * (size + prediction_size(work.config, 1, codec, with_loss=False))
     return (full + skips * skipped) / (1 + skips)
 
 

@@ -207,56 +207,57 @@ KERNEL(gate_gradient, "rrnnww") {
     return NULL;
 }
 
-/* A row as a safetensors file stores it: in float32, or else in float16 if `is_half`, or else in bfloat16. */
-INLINE void widen(const char *stored, Index size, bool is_half, float *to, Index count) {
-    if (size == 4) return (void)memcpy(to, stored, 4 * count);
-    EACH(j, count) {
-        uint16_t x;
-        memcpy(&x, stored + 2 * j, 2);
-        const float half = float_of((uint32_t)(x & 0x8000) << 16 | (x & 0x7FFF) << 13) * 0x1p112f;
-        to[j] = is_half ? half : float_of((uint32_t)x << 16);
+enum { LIKELIEST = 8, DRAWN = 8 }; /* a shortlist's tokens */
+
+/* Each word that enters the likeliest, which are in falling order, leaves its place to the one that it pushes out. */
+INLINE void swap_in_likeliest(float *logits, Word *words, Index count, float *best, Word *likeliest) {
+    for (Index first = 0; first < count; first += LANES) {
+        if (sum_of_levels(*(Vector *)(logits + first) > best[LIKELIEST - 1]) == 0) continue;
+        for (Index j = first; j < first + LANES; j++) {
+            Index at = LIKELIEST - 1;
+            const float logit = logits[j];
+            const Word word = words[j];
+            if (!(logit > best[at])) continue;
+            logits[j] = best[at], words[j] = likeliest[at];
+            for (; at > 0 && logit > best[at - 1]; at--) best[at] = best[at - 1], likeliest[at] = likeliest[at - 1];
+            best[at] = logit, likeliest[at] = word;
+        }
     }
 }
 
-/* One run of words in a softmax that goes on over many: updates each position's peak, total and sum of rows, and
-   gives the run's weights as an operand. The device subtracts its label's row from the mean, and once the model is
-   sure, little is left but that row's rounding. So each likely word is taken out, and added to the sum in float32. */
-KERNEL(softmax_run, "wrRnnwwwwn") {
-    const Matrix logits = arguments[0], hidden = arguments[1], stored = arguments[2];
-    const Matrix peaks = arguments[5], totals = arguments[6], sums = arguments[7], out = arguments[8];
-    const Index words = *arguments[3].values, width = hidden.columns;
-    REQUIRE(0 < words && words <= logits.columns && width > 0 && is_operand(out, logits.rows, logits.columns));
-    REQUIRE(hidden.rows == logits.rows && alike(hidden, sums) && has_shape(peaks, 1, sums.rows) &&
-            alike(peaks, totals));
-    REQUIRE(stored.columns == 2 * words * width || stored.columns == 4 * words * width);
-    const float cap = *arguments[9].values;
-    SCRATCH(exact, 1, width);
-    SCRATCH(cap_slopes, 1, words);
+/* Lays evenly spaced marks along the rest so far, which begins with this run. A mark that falls on a word draws it. */
+INLINE void draw(const float *weights, const Word *words, Index count, float rest, float chance, Word *drawn) {
+    size_t next = chance * DRAWN;
+    float ahead = (chance * DRAWN - next) * rest / DRAWN; /* the weight up to the next mark */
+    for (Index first = 0; first < count && rest > 1e-30f; first += LANES) {
+        const float after = ahead - sum_of(*(const Vector *)(weights + first));
+        if (after >= 0) ahead = after;
+        for (Index j = first; after < 0 && j < first + LANES; j++)
+            for (ahead -= weights[j]; ahead < 0; ahead += rest / DRAWN) drawn[next++ % DRAWN] = words[j];
+    }
+}
+
+/* Takes a run of logits into each position's shortlist, and uses them up: `count` words from `first`, then padding. */
+KERNEL(shortlist_run, "wnnnrwww") {
+    const Matrix logits = arguments[0], chances = arguments[4];
+    const Matrix tokens = arguments[5], best = arguments[6], rests = arguments[7];
+    const Index first = *arguments[1].values, count = *arguments[2].values, columns = logits.columns;
+    const float cap = *arguments[3].values;
+    REQUIRE(0 < count && count <= columns && columns % LANES == 0 && has_shape(chances, 1, logits.rows));
+    REQUIRE(has_shape(tokens, logits.rows, LIKELIEST + DRAWN) && has_shape(best, logits.rows, LIKELIEST));
+    REQUIRE(alike(chances, rests));
+    SCRATCH(scratch, 1, columns);
     for (Index i = 0; i < logits.rows; i++) {
-        float *weights = row(logits, i), *sum = row(sums, i), best = -INFINITY, total = 0;
-        if (cap) cap_in_place(weights, words, cap, cap_slopes.values);
-#pragma omp simd reduction(max : best)
-        for (Index j = 0; j < words; j++) best = GREATER(weights[j], best);
-        const float peak = GREATER(best, peaks.values[i]), shrink = exponential(peaks.values[i] - peak);
-        if (peak != peaks.values[i])
-            EACH(j, width) sum[j] *= shrink;
+        Word *words = (Word *)scratch.values, *listed = (Word *)row(tokens, i);
+        float *x = row(logits, i), last_floor = row(best, i)[LIKELIEST - 1], total = 0;
+        if (cap) EACH(j, count) x[j] = soft_cap(x[j], cap);
+        EACH(j, columns) words[j] = first + j, x[j] = j < count ? x[j] : -INFINITY;
+        swap_in_likeliest(x, words, columns, row(best, i), listed);
+        const float floor = row(best, i)[LIKELIEST - 1];
 #pragma omp simd reduction(+ : total)
-        for (Index j = 0; j < words; j++) total += weights[j] = exponential(weights[j] - peak);
-        memset(weights + words, 0, 4 * (logits.columns - words));
-        const float likely = (total += shrink * totals.values[i]) / 32;
-        for (Index j = exponential(best - peak) > likely ? 0 : words; j < words; j++) {
-            if (j % BLOCK == 0 && peak_of(weights + j, BLOCK) <= likely) j += BLOCK - 1;
-            if (!(weights[j] > likely)) continue;
-            const Index row_bytes = stored.columns / words;
-            widen((char *)stored.values + j * row_bytes, row_bytes / width, *arguments[4].values, exact.values, width);
-            const float plain = dot(exact.values, row(hidden, i), width), logit = cap ? soft_cap(plain, cap) : plain;
-            const float weight = exponential(logit - peak), pull = cap ? weight * cap_slope(logit, cap) : weight;
-            EACH(k, width) sum[k] += pull * exact.values[k];
-            total += weight - weights[j], weights[j] = 0;
-        }
-        peaks.values[i] = peak, totals.values[i] = total;
-        if (cap) EACH(j, words) weights[j] *= cap_slopes.values[j];
-        rotate_and_round(weights, logits.columns, TOP, row(out, i), weights);
+        for (Index j = 0; j < columns; j++) total += x[j] = exponential(x[j] - floor);
+        rests.values[i] = rests.values[i] * exponential(last_floor - floor) + total;
+        draw(x, words, columns, rests.values[i], chances.values[i], listed + LIKELIEST);
     }
     return NULL;
 }
