@@ -163,7 +163,7 @@ async def measure(trial: Trial, servers: list[Member], processes: list[psutil.Pr
     config, layout = BaseModel(trial.folder).config, layout_of(trial.examples)
     credentials, counted, steps = Authority.load(trial.keys).issue("aggregator", "owner"), Counter[int](), []
     roster, worker = SimpleNamespace(alive=lambda: servers, serving=lambda: servers), servers[0].worker
-    window_s = pace.WINDOW_TIMES * max(trial.turnaround_s, 1.0)
+    window_s = pace.SLOW_TIMES / 2 * max(trial.turnaround_s, 1.0)
 
     async def step_cluster(index: int) -> None:
         schedule, start, tree = Schedule(config, 0), start_of(config, initial_adapter(config, RANK)), Tree(credentials)

@@ -4,9 +4,7 @@ Every gradient moves the weights that made it, so a step waits for each pass tha
 pass that meets the devices' deadline. Longer waits are paid for from a budget, so that no device holds up a cluster.
 """
 
-from collections import deque
 from collections.abc import Collection
-from statistics import median_low
 
 from fleettune.wire.deadlines import DEADLINE_S
 from fleettune.wire.steps import FEW_ONE_IN, LEAST_PATIENCE_S, SLACK
@@ -22,7 +20,6 @@ LONGEST_HOLD_S = 30.0
 """The longest that a step waits for a gradient, while it could be made without."""
 HOLD_SHARE = 0.5
 """The seconds of longer waits that a cluster earns with each other second of stepping."""
-WINDOW_TIMES, MOST_WINDOW_S = 1.5, 60.0
 
 
 def usual_turnaround_s(turnarounds_s: Collection[float]) -> float:
@@ -42,8 +39,6 @@ class Pace:
     def __init__(self) -> None:
         self.turnarounds_s: dict[str, float] = {}
         """Each device's recent time from a prediction to its gradient."""
-        self.overheads_s = deque([0.0], maxlen=9)
-        """The time that recent steps took to sum, to move the weights and to send them out."""
         self._usual_s, self._earned_s = LEAST_TURNAROUND_S, 0.0
         self._news = 0
 
@@ -59,8 +54,8 @@ class Pace:
 
     @property
     def window_s(self) -> float:
-        """How long a step waits for passes that have yet to come. A step that costs more is worth a longer wait."""
-        return min(max(WINDOW_TIMES * self._usual_s, median_low(self.overheads_s)), MOST_WINDOW_S)
+        """How long a step waits for passes that have yet to come."""
+        return self.quick_s / 2
 
     def turnaround_s(self, device: str) -> float:
         return self.turnarounds_s.get(device, 0.0)

@@ -11,6 +11,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Mapping
 from contextlib import suppress
+from itertools import islice
 from typing import NamedTuple, NoReturn
 
 import numpy as np
@@ -34,6 +35,8 @@ from fleettune.wire.steps import MOST_PATIENCE_S, SLACK, Callee, LegProgress, Ou
 
 IDLE_S = 0.05
 ROLL_CALL_S = 3.0
+CROWD = 1000
+"""So many legs are never all rehearsal, and are company enough for one another."""
 
 
 class Snapshot(NamedTuple):
@@ -148,49 +151,39 @@ class Stepper:
 
     async def _keep_stepping(self) -> NoReturn:
         while True:
-            started = time.monotonic()
-            waited_s = await self._fill_step()
+            await self._fill_step()
             if collected := await self._collect():
                 await self._take_step(collected)
-                self.pace.overheads_s.append(time.monotonic() - started - waited_s)
             else:
                 await asyncio.sleep(IDLE_S)
 
-    async def _fill_step(self) -> float:
-        """Adds up passes at the same weights until the step is mixed and no more are about to come, or drops it.
-
-        Returns the time that was not overhead.
-        """
-        step, waited_s = self._open, await self._gather()
-        opened_at, has_grown = time.monotonic(), True
+    async def _fill_step(self) -> None:
+        """Adds up passes at the same weights until the step is mixed and no more are about to come, or drops it."""
+        step, has_grown = self._open, await self._gather()
+        opened_at = time.monotonic()
         while step.passes:
             open_s, legs = time.monotonic() - opened_at, step.legs
             if quorum.is_mixed(step.assignments):
                 is_full = len(legs) >= min(MIXED_DEVICES, len(self.legs.stepping))
                 if is_full or not has_grown or open_s > self.pace.quick_s:
-                    break
+                    return
             elif any(map(self.legs.has_ended, legs)):
-                step.drop()
-                break
+                return step.drop()
             elif open_s > quorum.HOLD_S + self._longest_pass_s():
                 self.legs.dismiss(legs)
                 step.drop()
-                await self._call_roll(self.legs.take_stored_dismissed(), is_last=True)
-                break
+                return await self._call_roll(self.legs.take_stored_dismissed(), is_last=True)
             elif not has_grown:
-                waited_s += await asyncio.sleep(IDLE_S, IDLE_S)
-            before = len(step.passes)
-            waited_s += await self._gather()
-            has_grown = len(step.passes) > before
-        return waited_s
+                await asyncio.sleep(IDLE_S)
+            has_grown = await self._gather()
 
     def _longest_pass_s(self) -> float:
         """How long the slowest leg may need to send a pass and its gradient."""
         turnarounds_s = (self.pace.turnaround_s(each.assignment.device) for each in self.legs.stepping.values())
         return min(SLACK * max(self.pace.quick_s, SLOW_TIMES * max(turnarounds_s, default=0.0)), MOST_PATIENCE_S)
 
-    async def _gather(self) -> float:
-        """Calls the workers once, for the legs that have no pass in the open step. Returns the time but overhead."""
+    async def _gather(self) -> bool:
+        """Calls the workers once, for the legs that have no pass in the open step. Returns whether it has grown."""
         started, in_step = time.monotonic(), self._open.legs
         self.legs.admit_new()
         self.legs.drop_ended(but=in_step)
@@ -214,7 +207,7 @@ class Stepper:
         self._lacking = set(total.lacking)
         await self._take_in(step, legs, total)
         self.pace.note_call(time.monotonic() - started, total.waited_s)
-        return total.seconds if total.passes else time.monotonic() - started
+        return self._open.legs != in_step
 
     def _size(self) -> Size:
         legs = self.legs.stepping.values()
@@ -242,7 +235,8 @@ class Stepper:
     def _needs_the_slowest(self) -> bool:
         """Whether no step could be made of the legs for which the cluster has time."""
         assignments = (each.assignment for each in self.legs.stepping.values())
-        return not quorum.is_mixed([each for each in assignments if self.pace.has_time_for(each.device)])
+        in_time = [*islice((each for each in assignments if self.pace.has_time_for(each.device)), CROWD)]
+        return len(in_time) < CROWD and not quorum.is_mixed(in_time)
 
     async def _call(self, step: Step, callees: list[Callee]) -> Outcome:
         """A call that waits long for the slowest legs is given up, with its step, once others could make a step."""

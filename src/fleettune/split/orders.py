@@ -1,7 +1,6 @@
 """Carries out an owner's orders with the machine's worker, and passes them on to the split servers below this one."""
 
 import asyncio
-import time
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -72,7 +71,6 @@ class Orders:
 
     async def _take_part(self, step: Step, earlier: asyncio.Task[Outcome] | None) -> Outcome:
         """First ends the cluster's earlier step, which the owner has given up if it is still running."""
-        started = time.monotonic()
         if earlier and earlier.cancel():
             await asyncio.wait([earlier])
         if not (outcome := await self._tell_worker(step)).done:
@@ -85,7 +83,6 @@ class Orders:
             passes=passes,
             absent=absent,
             turnarounds_s=own.turnarounds_s,
-            seconds=time.monotonic() - started,
             waited_s=own.waited_s,
         )
 

@@ -190,8 +190,6 @@ class Outcome(Struct, omit_defaults=True):
     """The legs of a `Step` that have no slot: they have ended, or have yet to begin."""
     turnarounds_s: dict[int, float] = {}
     """Each leg's recent time from a prediction to its gradient."""
-    seconds: float = 0.0
-    """The longest that one of them took over its own part of a step."""
     waited_s: float = 0.0
     """The longest that one of them waited for a gradient."""
     summed: list[PassKey] = []
@@ -218,6 +216,5 @@ def combined(outcomes: list[Outcome]) -> Outcome:
         total.passes += each.passes
         total.absent += each.absent
         total.turnarounds_s |= each.turnarounds_s
-        total.seconds = max(total.seconds, each.seconds)
         total.waited_s = max(total.waited_s, each.waited_s)
     return total
