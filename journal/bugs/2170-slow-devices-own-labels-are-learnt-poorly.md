@@ -4,8 +4,10 @@
 
 **Found by.** Measuring what the fix of [1304](1304-a-slow-devices-own-labels-are-not-learnt.md) leaves. [The runs](../pacing-by-real-passes.md#slow-devices).
 
-**Cause.** Not traced apart from that of 1304: a slow lane takes few, large steps, which count for half and have no momentum.
+**Cause.** There were two. A slow lane took few, large steps, which counted for half and had no momentum. And a slow device's passes were enlarged whether or not it was behind, so it could finish early, and the later steps untaught its labels.
 
-**Open.** A large cluster cannot wait for its slowest device. A step that has slow passes in the same sum as the others would end it, and should be judged by this measurement.
+**Fix.** There is [one lane](../one-lane.md), and a slow device's passes are in the same sum as the others'. It takes larger passes only to make up for steps that it has missed.
 
-**Test.** None. `python -m benchmarks.robustness.latecomers FOLDER --data DATA --case punctual --case slow` shows it.
+**Failed attempt.** One lane, with passes that were always three times as large. A slow device that was in every step then got 56% of its own labels right, against 100%.
+
+**Test.** `test_a_slow_device_of_a_larger_cluster_is_taught_its_own_labels`, and `test_a_slow_devices_passes_are_in_the_same_steps_as_quick_ones`. `python -m benchmarks.robustness.latecomers FOLDER --data DATA --case punctual --case slow` measures it.

@@ -63,3 +63,6 @@ It stays **open** where under eight share a lane: there a dawdler looks like an 
 But that device then got 0 of its 32 labels right, against 32, in three nights each. No server can tell it from a dawdler, so this waits for [bug 1304](1304-a-slow-devices-own-labels-are-not-learnt.md).
 
 **It is now a limit.** Bug 1304 was mended by having a cluster of under eight wait for its slowest device, so a dawdler sets that cluster's pace by design. `test_a_small_cluster_waits_for_a_device_that_dawdles_but_never_for_half_a_minute` holds the bound.
+
+**Then lanes went, and strikes with them** ([one lane](../one-lane.md#what-a-dawdler-costs)). A dawdler looks like an honest slow device, and any lane that spares the others its waits loses that device's labels. So its cost is now bounded and not removed.
+`test_a_device_that_dawdles_lengthens_its_clusters_steps_within_bounds`.
