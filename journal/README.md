@@ -70,6 +70,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Poisons](poisons.md): what 5% of hostile devices cost.
 - [Data efficiency](data-efficiency.md): tasks that are not solved, and references that are hard to beat.
 - [The small model](small-model.md): its text and its training.
+- [More families](families.md): Granite, Phi-4-mini, Ministral 3 and OLMo 3 with no change to a kernel, why Gemma 4 is refused, and a night beside PEFT.
 - [A real model](real-model.md): what broke with SmolLM2, and what the codec costs there.
 
 ## Speed and scale
