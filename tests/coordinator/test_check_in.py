@@ -8,8 +8,9 @@ import pytest
 
 from fleettune.coordinator.admission import companions
 from fleettune.coordinator.admission.check_in import CheckInService
+from fleettune.coordinator.admission.legs import MOST_HASTE
 from fleettune.coordinator.admission.planning import Planner
-from fleettune.coordinator.admission.wait_queue import WaitQueue
+from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds.census import FleetCensus
@@ -51,6 +52,10 @@ class Coordinator(Script):
 
     async def planned_batch(self, name: str) -> int | None:
         """None if it is told to call again."""
+        waiting = await self.planned(name)
+        return waiting.plan.batch if waiting else None
+
+    async def planned(self, name: str) -> WaitingDevice | None:
         self._view.census = FleetCensus.of(self.state)
         call = asyncio.ensure_future(self.call(name))
         while not (call.done() or self.queue.devices):
@@ -60,7 +65,7 @@ class Coordinator(Script):
             return None
         [waiting] = self.queue.in_order
         call.cancel(), await asyncio.wait([call])
-        return waiting.plan.batch
+        return waiting
 
 
 async def test_a_small_clusters_first_caller_is_not_planned_for_as_if_it_were_alone():
@@ -127,6 +132,24 @@ async def test_a_weak_device_shrinks_the_others_passes_only_while_the_cluster_ha
     assert await coordinator.planned_batch("other") == 2
     coordinator.now += 600
     assert await coordinator.planned_batch("other") == 16
+
+
+async def test_a_large_clusters_device_gets_passes_in_proportion_to_its_work():
+    totals = {f"d{number}": 3000 for number in range(1000)} | {"half": 1500, "twice": 6000, "liar": 10**6}
+    coordinator = Coordinator(**totals)
+    coordinator.call_roll()
+    plans = [await coordinator.planned(name) for name in ("half", "d0", "twice", "liar")]
+    rates = [each.haste * each.pass_examples for each in plans]
+    assert [rate / rates[1] for rate in rates[:3]] == pytest.approx([0.5, 1, 2])
+    assert plans[-1].haste == MOST_HASTE
+
+
+async def test_a_slow_devices_pass_makes_up_for_the_steps_that_it_misses():
+    coordinator = Coordinator(**{f"d{number}": 100 for number in range(40)})
+    coordinator.call_roll()
+    coordinator.state.devices["d0"].is_slow = True
+    slow, quick = await coordinator.planned("d0"), await coordinator.planned("d1")
+    assert slow.pass_examples == pytest.approx(3 * quick.pass_examples)
 
 
 async def test_a_device_with_little_gets_its_first_leg_before_a_large_one_gets_its_second():

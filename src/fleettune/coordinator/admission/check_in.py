@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from fleettune.coordinator.admission.backlog_reports import BacklogReporter, has_new_counts, is_news
 from fleettune.coordinator.admission.companions import HOLD_S, Companions
-from fleettune.coordinator.admission.legs import Share, device_share, has_had_its_turns, urgency
+from fleettune.coordinator.admission.legs import Share, device_share, has_had_its_turns, haste, urgency
 from fleettune.coordinator.admission.opening import Opener
 from fleettune.coordinator.admission.pacing import (
     closing_pass_examples,
@@ -333,6 +333,7 @@ class CheckInService:
             is_late=is_late,
             pass_examples=min(examples, plan.batch),
             largest_pass=largest,
+            haste=haste(needs, usual_left=(load.examples - load.trained - company.stored) / max(load.devices, 1)),
         )
 
     async def _hold(self, waiting: WaitingDevice, hold_s: float = CHECK_IN_HOLD_S) -> pb.CheckInReply:

@@ -16,6 +16,7 @@ RESERVE = 0.25
 SPARE_LEGS = 2
 LONGEST_AWAY_S = 240.0
 MAX_RETRY_SPEEDUP = 8
+MOST_HASTE = 8
 OVERRUN = 1.25
 
 
@@ -93,6 +94,15 @@ def urgency(left: int, pass_size: float, is_slow: bool) -> float:
     `pass_size` is in its cluster's usual passes. Otherwise the clusters would train one after another.
     """
     return left / pass_size * (SLOW_STEPS if is_slow else 1)
+
+
+def haste(urgency: float, usual_left: float) -> float:
+    """How many passes a leg gets for each of a usual one's, where they queue for steps.
+
+    It is the device's `urgency` over the examples that its cluster's mean device has left. A false claim gains no
+    pull by it, since the leg's weight spreads the allowance over what is claimed.
+    """
+    return min(max(urgency / max(usual_left, 1.0), 1 / MOST_HASTE), MOST_HASTE)
 
 
 def longest_away_s(waiting: int, legs_per_s: float, elapsed_s: float, left_s: float, size: float) -> float:

@@ -166,11 +166,11 @@ class Scheduler:
                 await self._ledger.propose(Republish(waiting.cluster, state.clusters[waiting.cluster].head.number))
         why = verdict.why if isinstance(verdict, Rejected) else "the store is unavailable"
         if isinstance(verdict, Leg):
-            waiting.answer(self._ticket(verdict, server, size, passes=passes))
+            waiting.answer(self._ticket(verdict, server, size, passes=passes, haste=waiting.haste))
         else:
             waiting.answer(call_again(EVERY_S, why))
 
-    def _ticket(self, leg: Leg, server: Member, pass_examples: float, *, passes: int) -> pb.CheckInReply:
+    def _ticket(self, leg: Leg, server: Member, pass_examples: float, *, passes: int, haste: float) -> pb.CheckInReply:
         assignment, plan, state = leg.assignment, leg.assignment.plan, self._ledger.state
         ticket = pb.Ticket(
             leg=leg.number,
@@ -186,6 +186,7 @@ class Scheduler:
             rank=plan.rank,
             batch=plan.batch,
             pass_examples=pass_examples,
+            haste=haste,
             max_positions=plan.max_positions,
             codec=plan.codec,
             skips=plan.skips,

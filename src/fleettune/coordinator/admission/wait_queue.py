@@ -27,6 +27,8 @@ class WaitingDevice:
     """The mean of its passes, if they are not all to have the plan's batch."""
     largest_pass: float = 0.0
     """The most examples that it could take in one."""
+    haste: float = 1.0
+    """How many passes it is to get for each of a usual leg's."""
     admission: Admission = field(default_factory=Admission)
     reply: asyncio.Future[pb.CheckInReply | None] = field(default_factory=asyncio.Future)
     """None sends the device away, to call again later."""
