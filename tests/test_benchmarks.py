@@ -135,6 +135,7 @@ TINY = {
         "--devices=4",
         "EXAMPLES, WINDOW_S, workloads = 12, 20, lambda *given, whole=workloads: dict([[*whole(*given).items()][1]])",
     ),
+    "speed.tail": Tiny("--devices=100 --examples=100 --slots=80"),
     "speed.transport": Tiny("", "REPEATS = 1"),
     "speed.step": Tiny("--step=4 --repeats=1 --profile"),
     "speed.table": Tiny("real --model={model} --repeats=1", f"REAL_FLEET = {FLEET.split()}"),
