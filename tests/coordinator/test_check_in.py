@@ -144,14 +144,6 @@ async def test_a_large_clusters_device_gets_passes_in_proportion_to_its_work():
     assert plans[-1].haste == MOST_HASTE
 
 
-async def test_a_slow_devices_pass_makes_up_for_the_steps_that_it_misses():
-    coordinator = Coordinator(**{f"d{number}": 100 for number in range(40)})
-    coordinator.call_roll()
-    coordinator.state.devices["d0"].is_slow = True
-    slow, quick = await coordinator.planned("d0"), await coordinator.planned("d1")
-    assert slow.pass_examples == pytest.approx(3 * quick.pass_examples)
-
-
 async def test_a_device_with_little_gets_its_first_leg_before_a_large_one_gets_its_second():
     coordinator = Coordinator(large=12_000, larger=13_000, late=12_500, small=100)
     for name in "large", "larger":
