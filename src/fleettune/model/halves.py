@@ -95,6 +95,7 @@ def gradient_at_the_head(base: BaseModel, batch: Batch, summary: Summary, hidden
     if isinstance(summary, MeanRow):
         errors_AD = summary.mean_row_AD - label_rows_AD
     else:
+        base.head.ask_for(summary.tokens_AK)
         errors_AD = np.zeros_like(label_rows_AD)
         for tokens_A, weights_A in zip(summary.tokens_AK.T, summary.weights_AK.T, strict=True):
             rows_AD = rows_of(tokens_A)

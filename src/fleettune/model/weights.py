@@ -7,6 +7,7 @@ time, so a process holds megabytes of a model of gigabytes, and processes share 
 import json
 import math
 import mmap
+import os
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
@@ -75,6 +76,15 @@ class Weight:
             return self.values[ids]
         distinct, places = np.unique(ids, return_inverse=True)
         return self._gather([(int(row), 1) for row in distinct])[places]
+
+    def ask_for(self, ids: Indices) -> None:
+        """Has the disk begin to read all these rows at once, where `rows` would wait for each in turn."""
+        if is_kept(self.shape) or not hasattr(os, "posix_fadvise"):
+            return
+        row_bytes = self.size // self.shape[0]
+        with self.path.open("rb") as file:
+            for row in np.unique(ids).tolist():
+                os.posix_fadvise(file.fileno(), self.offset + row * row_bytes, row_bytes, os.POSIX_FADV_WILLNEED)
 
     def read(self, first: int, last: int) -> Floats:
         """A fresh copy of these rows."""
