@@ -4,9 +4,11 @@ import asyncio
 from itertools import count
 from unittest.mock import Mock
 
+from fleettune.split.worker.dealer import Dealer
 from fleettune.split.worker.engine import Engine
 from fleettune.split.worker.engines import Process
-from fleettune.split.worker.sums import OpenSum, Pace, SumBlocks, Trip
+from fleettune.split.worker.sums import OpenSum, SumBlocks
+from fleettune.split.worker.trips import Trip
 
 
 class Bench:
@@ -20,9 +22,9 @@ class Bench:
 
     async def begin_pass(self, engine: Process):
         """Returns a new sum, the block that its one backward job was given, and a way to finish that job."""
-        self._engines.ready = [engine]
-        shared = {"engines": self._engines, "blocks": self._blocks, "tasks": asyncio, "all_positions": int}
-        own = OpenSum(id=1, weights=Mock(), pace=Pace(), **shared)
+        self._engines.ready, self._engines.with_room = [engine], lambda: [engine]
+        shared = {"engines": self._engines, "blocks": self._blocks, "tasks": asyncio, "dealer": Dealer(self._engines)}
+        own = OpenSum(id=1, weights=Mock(), **shared)
         await own.forward(Trip((1, 1), b"a pass", 1, 60), 1)
         result = own.backward((1, 1), b"a gradient", 1.0)
         block, job = await self._jobs.get()

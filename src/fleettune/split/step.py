@@ -16,8 +16,8 @@ from fleettune.split.slot import Exchange, Slot
 from fleettune.split.worker.engines import EngineLost
 from fleettune.split.worker.head import Head, SumKey
 from fleettune.split.worker.link import WorkerLink
-from fleettune.split.worker.sums import Terms
 from fleettune.split.worker.trays import Lease, pack, unpack
+from fleettune.split.worker.trips import Terms
 from fleettune.store.context import Context
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
@@ -26,6 +26,8 @@ from fleettune.wire.tensors import refusal_of
 
 ASK_EVERY_S = 0.1
 """How often a step that is open only for slow passes asks the worker whether they are still out."""
+PRODUCTS_AHEAD = 2
+"""For each of its cores: one that is being computed, and one for the next engine that is free."""
 
 
 class ServerStep:
@@ -118,8 +120,8 @@ class ServerStep:
 
     @property
     def _has_room(self) -> bool:
-        """It gives the worker a product's worth for each of its cores at a time, while their inputs fit its memory."""
-        most_positions = (self._context.cores or 1) * self._worker.status.group_positions
+        """Passes go to the worker a few products at a time, while their inputs fit the memory."""
+        most_positions = PRODUCTS_AHEAD * (self._context.cores or 1) * self._worker.status.group_positions
         return not self._held_bytes or (self._positions_going_forward < most_positions and self._pool.has_room_for(0))
 
     def _take_passes(self, trips: asyncio.TaskGroup) -> None:

@@ -36,6 +36,9 @@ class ListingEngines:
         self._blocks, self._graphs, self._adding_to = defaultdict(dict), {}, {}
         self._free_at = defaultdict(float)
 
+    def with_room(self) -> list[Process]:
+        return self._dice.sample(self.ready, len(self.ready))
+
     def replace_one(self) -> None:
         self.ready.pop(0).is_gone = True
         self.ready.append(Process(0, None))

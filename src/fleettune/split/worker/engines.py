@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 import os
 import signal
 import socket
@@ -77,6 +78,8 @@ class Engines:
         self.group_positions = 1
         self.forward_s = 0.0
         """How long a forward product has lately taken."""
+        self.when_free: Callable[[], None] = lambda: None
+        """Called when an engine has no urgent job to go on with, and when one has ended."""
         self.trouble: UserError | None = None
         """Why the last engine to try could not begin."""
         self._engine, self._tasks, self._depth = engine, tasks, GPU_DEPTH if on_gpus else 1
@@ -96,6 +99,11 @@ class Engines:
         """Each engine's part of the shared memory."""
         return self.memory.used_bytes // max(len(self._keepers), 1)
 
+    def with_room(self) -> list[Process]:
+        """Returns the engines that can take a job now, those with the least to do first."""
+        free = (each for each in self.ready if len(each.running) < self._depth)
+        return sorted(free, key=lambda each: (len(each.running), each.claims))
+
     def resize(self, count: int) -> None:
         while len(self._keepers) > count:
             self._keepers.pop().cancel()
@@ -112,8 +120,7 @@ class Engines:
             queued.result.set_exception(EngineLost())
             return queued.result
         heappush(on.jobs if on else self._jobs, queued)
-        idle = (each for each in ([on] if on else self.ready) if len(each.running) < self._depth)
-        if process := min(idle, key=lambda each: (len(each.running), each.claims), default=None):
+        for process in [on] if on else self.with_room()[:1]:
             self._feed(process)
         return queued.result
 
@@ -141,10 +148,13 @@ class Engines:
                 if os.waitid(os.P_PID, each.pid, os.WSTOPPED | os.WNOHANG):
                     os.kill(each.pid, signal.SIGKILL)
 
-    def _feed(self, process: Process) -> None:
+    def _feed(self, process: Process, due_by: float = math.inf) -> None:
         queues = [process.jobs, self._jobs] if process in self.ready else [process.jobs]
         while len(process.running) < self._depth and any(queues):
-            job = heappop(min(filter(None, queues), key=lambda queue: queue[0]))
+            queue = min(filter(None, queues), key=lambda queue: queue[0])
+            if queue[0].due_at > due_by:
+                return
+            job = heappop(queue)
             if not job.result.cancelled():
                 process.since = process.since if process.running else time.monotonic()
                 process.running.append(job)
@@ -174,6 +184,8 @@ class Engines:
         self.group_positions = positions
         self.ready.append(process)
         while True:
+            self._feed(process, due_by=time.monotonic())
+            self.when_free()
             self._feed(process)
             error, result = await receive(reader)
             job, process.took_s = process.running.popleft(), time.monotonic() - process.since
@@ -192,6 +204,7 @@ class Engines:
         for job in [*process.running, *process.jobs]:
             if not job.result.done():
                 job.result.set_exception(EngineLost())
+        self.when_free()
 
     def _fork(self) -> tuple[int, socket.socket]:
         """The child inherits the head's sockets, and ignores them. It dies with the head, so they close with it."""

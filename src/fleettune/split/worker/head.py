@@ -21,13 +21,15 @@ from fleettune.model.codec import BadTensor
 from fleettune.model.marking import Mark, Question
 from fleettune.model.prediction import Prediction
 from fleettune.model.server_half import longest_row
+from fleettune.split.worker.dealer import Dealer
 from fleettune.split.worker.engine import Engine, Form, Weights
 from fleettune.split.worker.engines import EngineLost, Engines, all_of
 from fleettune.split.worker.frames import BUFFER_BYTES, Outbox, peer_of, receive
 from fleettune.split.worker.memory import Block
 from fleettune.split.worker.replicas import Lacking, ReplicaHere
-from fleettune.split.worker.sums import OpenSum, Pace, Reply, SumBlocks, Terms, Trip, new_number, no_reply
+from fleettune.split.worker.sums import OpenSum, SumBlocks, new_number
 from fleettune.split.worker.trays import Parcel
+from fleettune.split.worker.trips import Reply, Terms, Trip, no_reply
 from fleettune.store.presence import LATE_AFTER_S
 from fleettune.wire.steps import LONGEST_UNSTORED_S, Collect, Order, Outcome, PassKey, Step
 
@@ -76,6 +78,7 @@ class Head:
     def __init__(self, engine: Engine, tasks: asyncio.TaskGroup) -> None:
         self._engine, self._tasks, self._boot = engine, tasks, secrets.randbits(63)
         self._engines, self._longest_head_row = Engines(engine, tasks, engine.setup.gpu), longest_row(engine.base.head)
+        self._dealer = Dealer(self._engines)
         self._layers = engine.base.config.layers
         self._blocks = SumBlocks(self._engines, self._layers - engine.setup.cut, engine.optimizer.layer_floats)
         self._replicas: dict[str, ReplicaHere] = defaultdict(lambda: ReplicaHere(engine, self._engines, self._new_sum))
@@ -203,18 +206,14 @@ class Head:
         own = replica.sum
         return own if own and (replica.number, own.id) == (key.replica, key.sum) else None
 
-    def _new_sum(self, step: Step, weights: Weights, pace: Pace) -> OpenSum:
-        def all_positions() -> int:
-            return sum(each.sum.positions for each in self._replicas.values() if each.sum)
-
+    def _new_sum(self, step: Step, weights: Weights) -> OpenSum:
         return OpenSum(
             id=step.sum,
             weights=weights,
-            pace=pace,
             engines=self._engines,
+            dealer=self._dealer,
             blocks=self._blocks,
             tasks=self._tasks,
-            all_positions=all_positions,
         )
 
     @contextmanager

@@ -12,10 +12,10 @@ from fleettune.model.stored_layer import Probes
 from fleettune.split.worker.engine import Engine, Form, Gradient, Shard, Weights
 from fleettune.split.worker.engines import MOST_TRIES, EngineLost, Engines, all_of
 from fleettune.split.worker.memory import Block
-from fleettune.split.worker.sums import OpenSum, Pace
+from fleettune.split.worker.sums import OpenSum
 from fleettune.wire.steps import Apply, Collect, Found, Order, Outcome, Read, Share, Step, Tally
 
-NewSum = Callable[[Step, Weights, Pace], OpenSum]
+NewSum = Callable[[Step, Weights], OpenSum]
 
 
 class Lacking(Exception):
@@ -41,7 +41,6 @@ class ReplicaHere:
         self._weights: Weights | None = None
         self._names: dict[int, int] = {}
         """For each layer that is prepared, which weights it has."""
-        self._pace = Pace()
         self._collected = Collected(-1, [], Outcome())
         self.shard: Shard | None = None
         self.turn = asyncio.Lock()
@@ -106,7 +105,7 @@ class ReplicaHere:
         if not self.sum or step.sum > self.sum.id:
             if self.sum:
                 self.sum.release()
-            self.sum = self._new_sum(step, self._weights, self._pace)
+            self.sum = self._new_sum(step, self._weights)
             self._collected = self._collected._replace(gradients=[])
         _require(self.sum.id == step.sum and self.sum.sealed is None)
 

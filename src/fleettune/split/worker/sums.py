@@ -1,4 +1,4 @@
-"""One step's passes on one machine: deals them out among the engines, and knows whose gradients are in which sum.
+"""One step's passes on one machine: takes each product both ways, and knows whose gradients are in which sum.
 
 Each engine adds to a sum of its own. One that holds anything which the owner has not heard of is left out whole, so
 that a step moves the weights by exactly the passes that it names.
@@ -8,82 +8,35 @@ import asyncio
 import itertools
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import Any
 
 from fleettune.model.batch import Layout
 from fleettune.model.codec import BadTensor, Codec
 from fleettune.model.server_half import Pass
+from fleettune.split.worker.dealer import Dealer, Queue
 from fleettune.split.worker.engine import Engine, Weights
 from fleettune.split.worker.engines import EngineLost, Engines, Process
 from fleettune.split.worker.memory import Block
-from fleettune.split.worker.trays import OnArrival, Parcel, Tray, unpack
+from fleettune.split.worker.trays import OnArrival, Parcel, unpack
+from fleettune.split.worker.trips import Reply, Trip, no_reply
 from fleettune.wire.steps import PassKey
 
-LINGER_SHARE = 0.5
-"""A pass waits for those still expected for this share of a forward product's time, since a product of its own would
-read all the matrices again."""
-GPU_LINGER_S, GPU_LOOK_S = 0.25, 0.002
 SPARE_S = 1.0
 """A split server says when a gradient is late. The worker waits so much longer, in case that server has stopped."""
-BACKWARD_RANK, SLOW_RANK, QUICK_RANK = -0.5, -0.25, 0.0
-"""Backward jobs go first, since they free graphs and devices. Slow passes go next, since a step ends with them."""
+BACKWARD_RANK = -0.5
+"""Backward jobs go before forward ones, since they free graphs and devices."""
 
-Reply = asyncio.Future[Parcel | BadTensor | None]
 _WITHDRAWN = Pass(Layout((1,), (1,)), b"", b"", Codec.EXACT, with_loss=False)
 """Stands for a pass whose split server has given it up, or died. An engine refuses it."""
 _numbers = itertools.count(1)
 
 
-def no_reply() -> Reply:
-    (reply := Reply()).set_result(None)
-    return reply
-
-
 def new_number() -> int:
     """For something that an engine keeps between two jobs."""
     return next(_numbers)
-
-
-@dataclass
-class Pace:
-    """What a cluster's last step was like."""
-
-    positions: int = 0
-
-
-class Terms(NamedTuple):
-    """What a split server says of a pass, so that the head need not unpack it."""
-
-    positions: int
-    patience_s: float
-    slow_s: float
-    """A slow pass's expected turnaround. It is 0 for a quick one."""
-
-
-@dataclass(eq=False)
-class Trip:
-    key: PassKey
-    work: Parcel
-    positions: int
-    patience_s: float
-    slow_s: float = 0.0
-    predicted_at: float | None = None
-    prediction: Reply = field(default_factory=asyncio.Future)
-    gradient: asyncio.Future[Parcel | None] = field(default_factory=asyncio.Future)
-    weight: float = 0.0
-    result: Reply = field(default_factory=asyncio.Future)
-
-    @property
-    def tray(self) -> Tray | None:
-        return None if isinstance(self.work, bytes) else self.work
-
-    def give_up(self) -> None:
-        for future in self.prediction, self.gradient, self.result:
-            if not future.done():
-                future.set_result(None)
 
 
 @dataclass
@@ -126,28 +79,21 @@ class SumBlocks:
 class OpenSum:
     id: int
     weights: Weights
-    pace: Pace
     engines: Engines
+    dealer: Dealer
     blocks: SumBlocks
     tasks: asyncio.TaskGroup
-    all_positions: Callable[[], int]
-    """Those of all the worker's open sums, among which the engines are shared."""
 
     def __post_init__(self) -> None:
         self.sealed: list[EngineSum] | None = None
         self._admitted: set[PassKey] = set()
         self._trips: dict[PassKey, Trip] = {}
-        self._undealt: list[Trip] = []
         self._sums: dict[Process, EngineSum] = {}
         self._counted_off: dict[int, int] = defaultdict(int)
-        self._positions = self._undealt_positions = 0
         self._slow: list[Trip] = []
-        self._timer: asyncio.TimerHandle | None = None
-
-    @property
-    def positions(self) -> int:
-        """About how many this step has here, if any are under way."""
-        return max(self._positions, self.pace.positions) if self._trips else 0
+        self._slow_queue = Queue(is_slow=True, opened_at=time.monotonic(), begin=self._begin_product)
+        self._quick_queue = Queue(is_slow=False, opened_at=time.monotonic(), begin=self._begin_product)
+        """A product waits for all its gradients, so slow passes have products of their own."""
 
     @property
     def slow_due_at(self) -> float:
@@ -162,24 +108,18 @@ class OpenSum:
             return no_reply()
         self._admitted.add(trip.key)
         self._trips[trip.key] = trip
-        self._undealt.append(trip)
-        self._positions += trip.positions
-        self._undealt_positions += trip.positions
         if trip.slow_s:
             self._slow.append(trip)
+        self.dealer.add(self._slow_queue if trip.slow_s else self._quick_queue, trip)
         self.count_off(trip.key[1], 1, expected)
-        if self._undealt_positions >= len(self.engines.ready) * self.engines.group_positions:
-            self._deal()
-        elif self._undealt and not self._timer:
-            self._timer = asyncio.get_running_loop().call_later(LINGER_SHARE * self.engines.forward_s, self._linger)
         return trip.prediction
 
     def count_off(self, step: int, legs: int, expected: int) -> None:
         """So many of the legs that a `Step` named have sent their passes, or will send none."""
         self._counted_off[step] += legs
-        if self._counted_off[step] >= expected and self._undealt:
-            self.pace.positions = self._positions
-            self._deal()
+        if self._counted_off[step] >= expected:
+            self.dealer.hasten(self._slow_queue)
+            self.dealer.hasten(self._quick_queue)
 
     def backward(self, key: PassKey, gradient: Parcel | None, weight: float) -> Reply:
         """The gradient at the cut, or None if the pass is in no sum."""
@@ -193,7 +133,8 @@ class OpenSum:
         """Takes no more passes. Returns the sums that are whole, and have only passes that were heard of."""
         if self.sealed is None:
             self.sealed = [each for each in self._sums.values() if not each.unfinished]
-            self.pace.positions, self._undealt = self._positions or self.pace.positions, []
+            self.dealer.withdraw(self._slow_queue)
+            self.dealer.withdraw(self._quick_queue)
             for trip in self._trips.values():
                 trip.give_up()
         return [each for each in self.sealed if all(key in heard for key in each.passes)]
@@ -222,43 +163,17 @@ class OpenSum:
         else:
             self.blocks.give_back(process, own.block)
 
-    def _linger(self, left_s: float = GPU_LINGER_S) -> None:
-        """Passes go on gathering while every GPU is busy, since a product costs its host the same at any size."""
-        if self.engines.on_gpus and left_s > 0 and all(each.running for each in self.engines.ready):
-            self._timer = asyncio.get_running_loop().call_later(GPU_LOOK_S, self._linger, left_s - GPU_LOOK_S)
-        else:
-            self._deal()
-
-    def _deal(self) -> None:
-        """A product waits for all its gradients, so slow passes have products of their own."""
-        if self._timer:
-            self._timer.cancel()
-        trips = self._undealt
-        self._undealt, self._undealt_positions, self._timer = [], 0, None
-        self._deal_alike([trip for trip in trips if trip.slow_s])
-        self._deal_alike([trip for trip in trips if not trip.slow_s])
-
-    def _deal_alike(self, trips: list[Trip]) -> None:
-        """Parts the passes into even groups: for their share of all engines, or of the idle ones if that is more."""
-        positions, engines = sum(trip.positions for trip in trips), len(self.engines.ready)
-        idle = sum(not each.running for each in self.engines.ready)
-        share = positions * max(engines / max(self.all_positions(), 1), idle / max(self.positions, 1))
-        count = min(len(trips), max(1, round(share), round(positions / self.engines.group_positions)))
-        sizes, groups = [0] * count, [list[Trip]() for _ in range(count)]
-        for trip in sorted(trips, key=lambda trip: -trip.positions):
-            groups[least := sizes.index(min(sizes))].append(trip)
-            sizes[least] += trip.positions
-        for group in groups:
-            self.tasks.create_task(self._take_through(group))
-
-    async def _take_through(self, group: list[Trip]) -> None:
+    def _begin_product(self, process: Process, group: list[Trip]) -> None:
         number, passes = new_number(), [OnArrival(unpack, trip.work, _WITHDRAWN) for trip in group]
+        given: Any = number, self.weights, passes, self.engines.shared_bytes, [trip.tray for trip in group]
+        forward = self.engines.submit(process, 0, Engine.forward, *given)
+        self.tasks.create_task(self._take_through(process, number, group, forward))
+        process.claims += 1
+
+    async def _take_through(self, process: Process, number: int, group: list[Trip], forward: Awaitable[Any]) -> None:
         with suppress(EngineLost):
-            given: Any = number, self.weights, passes, self.engines.shared_bytes, [trip.tray for trip in group]
-            rank = SLOW_RANK if group[0].slow_s else QUICK_RANK
-            process, replies = await self.engines.submit(None, rank, Engine.forward, *given)
+            _, replies = await forward
             self.engines.forward_s += (process.took_s - self.engines.forward_s) / 8
-            process.claims += 1
             for trip, reply in zip(group, replies, strict=True):
                 trip.predicted_at = time.monotonic()
                 if not trip.prediction.done():
@@ -273,7 +188,7 @@ class OpenSum:
                 await self._backward(process, number, group)
             else:
                 self.engines.forget(process, number=number)
-            process.claims -= 1
+        process.claims -= 1
         for trip in group:
             trip.give_up()
             self._trips.pop(trip.key, None)
