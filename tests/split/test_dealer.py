@@ -21,6 +21,7 @@ class Worker:
         self.engines = Engines(Mock(), Mock(), on_gpus)
         self.engines.ready = [Process(pid, Mock()) for pid in range(count)]
         self.engines.group_positions, self.engines.forward_s = GROUP, 1e6
+        self.engines.graph_positions = 10 * GROUP
         for process in self.engines.ready:
             process.running.extend([None] * self.engines._depth)
         self.dealer, self.products, self._ages = Dealer(self.engines), [], itertools.count()
@@ -85,6 +86,13 @@ async def test_a_gpu_is_given_a_small_product_only_when_it_is_about_to_idle(monk
     worker = Worker(on_gpus=True)
     worker.queue("small", 2, is_whole=False)
     assert [worker.finish_jobs() for _ in range(2)] == [[], [("small", 2)]]
+
+
+async def test_a_gpu_that_has_no_room_for_a_graph_is_given_a_product_only_once_it_is_idle():
+    worker = Worker(on_gpus=True)
+    worker.engines.ready[0].graph_positions = 10 * GROUP - 1
+    worker.queue("waiting", 16)
+    assert [worker.finish_jobs() for _ in range(3)] == [[], [], [("waiting", 8)]]
 
 
 @pytest.mark.parametrize("why", ["the sum is sealed", "no engine is left"])

@@ -80,10 +80,15 @@ class Dealer:
         """Call it when an engine has finished a job, or has ended."""
         while self._queues and not self._engines.ready:
             self.withdraw(self._queues[0])
-        while self._queues and (free := self._engines.with_room()):
+        while self._queues and (free := [*filter(self._may_go_forward, self._engines.with_room())]):
             if not self._deal_to(free):
                 self._deal_at(min(queue.ripe_at for queue in self._queues))
                 return
+
+    def _may_go_forward(self, process: Process) -> bool:
+        """A product whose graph does not fit goes forward twice, so only an engine that is idle is given one."""
+        engines = self._engines
+        return not process.running or process.graph_positions + engines.group_positions <= engines.graph_positions
 
     def _deal_to(self, free: list[Process]) -> bool:
         """Gives the first of those engines a product. Returns False if all passes are to wait for others."""

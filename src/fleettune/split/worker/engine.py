@@ -52,6 +52,13 @@ class Setup(msgspec.Struct, frozen=True):
     longest_piece_s: float
 
 
+class Sizes(NamedTuple):
+    group_positions: int
+    """The most that one product should have."""
+    graph_positions: int
+    """About how many an engine can keep the graphs of."""
+
+
 class Form(NamedTuple):
     rank: int
     cut: int
@@ -151,8 +158,8 @@ class Engine:
             doing.submit(job[0], self, *job[1]).add_done_callback(partial(answering.submit, _answer, head))
         os._exit(os.EX_OK)
 
-    def begin(self, takes_gpu: bool) -> int:
-        """Takes a GPU if it is to have one. Returns the most positions that one product should have."""
+    def begin(self, takes_gpu: bool) -> Sizes:
+        """Takes a GPU if it is to have one."""
         if takes_gpu:
             self._has_gpu, self._unwatched_until, device = True, time.monotonic() + GPU_BEGIN_S, claim_gpu()
             try:
@@ -166,7 +173,9 @@ class Engine:
                 raise UserError(f"PyTorch cannot use {device} ({error}): mend that, or unset split.gpu.") from None
             gc.freeze()  # or each full collection would walk all of PyTorch
             self._unwatched_until = 0.0
-        return self._like(self.usual).group_positions
+        half = self._like(self.usual)
+        group_bytes = half.graph_bytes([Layout((1,), (1,))] * half.group_positions)
+        return Sizes(half.group_positions, graph_positions=half.group_positions * self._room_bytes // group_bytes)
 
     def forget(self, blocks: Sequence[Block], number: int = 0) -> None:
         """Drops what it has made of those blocks, and the graph or the marking of that number."""

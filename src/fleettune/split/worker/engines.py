@@ -66,6 +66,8 @@ class Process:
     """Its last job's time."""
     claims: int = 0
     """How much work will come back to it. Those with the least get new work first."""
+    graph_positions: int = 0
+    """Those of its products that have yet to go backward."""
     is_gone: bool = False
 
 
@@ -75,7 +77,7 @@ class Engines:
         self.cores = Engines(engine, tasks, on_gpus=False) if on_gpus else self
         """Those that do every job but a pass or a prediction."""
         self.ready: list[Process] = []
-        self.group_positions = 1
+        self.group_positions, self.graph_positions = 1, 0
         self.forward_s = 0.0
         """How long a forward product has lately taken."""
         self.when_free: Callable[[], None] = lambda: None
@@ -178,10 +180,10 @@ class Engines:
 
     async def _follow(self, process: Process, reader: asyncio.StreamReader) -> None:
         process.writer.writelines(framed((Engine.begin, (self.on_gpus,))))
-        self.trouble, positions = await receive(reader)
+        self.trouble, sizes = await receive(reader)
         if self.trouble:
             return
-        self.group_positions = positions
+        self.group_positions, self.graph_positions = sizes
         self.ready.append(process)
         while True:
             self._feed(process, due_by=time.monotonic())

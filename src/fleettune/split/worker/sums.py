@@ -169,6 +169,7 @@ class OpenSum:
         forward = self.engines.submit(process, 0, Engine.forward, *given)
         self.tasks.create_task(self._take_through(process, number, group, forward))
         process.claims += 1
+        process.graph_positions += sum(trip.positions for trip in group)
 
     async def _take_through(self, process: Process, number: int, group: list[Trip], forward: Awaitable[Any]) -> None:
         with suppress(EngineLost):
@@ -184,6 +185,7 @@ class OpenSum:
             await asyncio.wait([trip.gradient for trip in group], timeout=patience_s + SPARE_S)
             for trip in (trip for trip in group if not trip.gradient.done()):
                 trip.give_up()
+            process.graph_positions -= sum(trip.positions for trip in group)
             if self.sealed is None and any(trip.gradient.result() is not None for trip in group):
                 await self._backward(process, number, group)
             else:
