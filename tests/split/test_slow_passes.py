@@ -76,9 +76,27 @@ async def test_a_silent_quick_device_is_not_waited_for_as_long_as_a_slow_one(ben
     legs = [await bench.opened(name) for name in ("silent", "slow-too")]
     predictions = asyncio.gather(*(bench.call(leg.ticket.device, calls.FORWARD, forward(leg)) for leg in legs))
     await bench.servers.until(lambda: len(senders) == 2)
+    for slot in senders:
+        slot.turnarounds_s.append(slot.turnaround_s)
     step = asyncio.create_task(bench.owner().step(legs, **TERMS | {"quick_s": 0.1}))
     silent, slow = await predictions
     await asyncio.sleep(0.5)
     assert await bench.refusal("silent", calls.BACKWARD, backward(silent)) == Reason.LATE_GRADIENT
     assert (await bench.call("slow-too", calls.BACKWARD, backward(slow))).turnaround_s >= 0.49
     assert [each.leg for each in (await step).passes] == [legs[1].ticket.leg]
+
+
+async def test_a_device_that_has_never_been_timed_is_waited_for_as_a_slow_one_is(bench: Bench, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("fleettune.split.step.LEAST_PATIENCE_S", 120)
+    owner, leg = bench.owner(), await bench.opened("newcomer")
+    asking = asyncio.create_task(bench.call("newcomer", calls.FORWARD, forward(leg)))
+
+    async def answer_after_a_while():
+        prediction = await asking
+        await asyncio.sleep(0.2)
+        return await bench.call("newcomer", calls.BACKWARD, backward(prediction))
+
+    answering = asyncio.create_task(answer_after_a_while())
+    while not answering.done():
+        await owner.step([leg], **TERMS | {"quick_s": 0.02}, window_s=0.1)
+    assert answering.result().gradient

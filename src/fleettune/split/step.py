@@ -21,7 +21,7 @@ from fleettune.split.worker.trips import Terms
 from fleettune.store.context import Context
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
-from fleettune.wire.steps import CountedPass, PassKey, Step
+from fleettune.wire.steps import LEAST_PATIENCE_S, CountedPass, PassKey, Step
 from fleettune.wire.tensors import refusal_of
 
 ASK_EVERY_S = 0.1
@@ -146,13 +146,16 @@ class ServerStep:
         self._hold(-held_bytes)
         self._stirred.set()
 
-    def _patience_s(self, exchange: Exchange) -> float:
+    def _patience_s(self, slot: Slot, exchange: Exchange) -> float:
         """Slow passes share their products, so each is waited for as long as the slowest of them."""
-        return self._step.patience_for(self._slowest_s if exchange.is_slow else 0.0)
+        patience_s = self._step.patience_for(self._slowest_s if exchange.is_slow else 0.0)
+        if not slot.turnarounds_s:  # it has never been timed, and may be slow
+            return max(patience_s, min(LEAST_PATIENCE_S, self._step.patience_s))
+        return patience_s
 
     async def _forward(self, slot: Slot, exchange: Exchange, key: PassKey, lease: Lease) -> bool:
         step, work, positions = self._step, pack(exchange.work, lease.tray), exchange.work.layout.positions
-        exchange.patience_s = self._patience_s(exchange)
+        exchange.patience_s = self._patience_s(slot, exchange)
         terms = Terms(positions, exchange.patience_s, slot.turnaround_s if exchange.is_slow else 0.0)
         try:
             prediction = await self._worker.call(Head.forward, self._sum, key, work, terms, step.callees[0].expected)
