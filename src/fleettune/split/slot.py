@@ -55,6 +55,8 @@ class Exchange:
     was_left_behind: bool = False
     """Whether it waited through a whole step that had no room for it."""
     is_slow: bool = False
+    product: int = 0
+    """The number of the product in which it went forward."""
     patience_s: float = 0.0
     """How long the step that has taken it waits for its gradient."""
 

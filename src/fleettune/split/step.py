@@ -6,6 +6,7 @@ Promise 3 is kept here: a gradient that comes after its step has stopped waiting
 import asyncio
 import math
 import time
+from collections import defaultdict
 from contextlib import suppress
 
 from fleettune.model import footprint
@@ -30,6 +31,21 @@ PRODUCTS_AHEAD = 2
 """For each of its cores: one that is being computed, and one for the next engine that is free."""
 
 
+class Product:
+    """A split server's passes in one product. That waits for them all, so their gradients go to the worker together."""
+
+    def __init__(self) -> None:
+        self.unanswered = 0
+        self._is_answered = asyncio.Event()
+
+    async def note_answer(self) -> None:
+        """One more has its gradient, or is late. Returns once that is so for them all."""
+        self.unanswered -= 1
+        if not self.unanswered:
+            self._is_answered.set()
+        await self._is_answered.wait()
+
+
 class ServerStep:
     def __init__(self, context: Context, worker: WorkerLink, pool: SlotPool, step: Step) -> None:
         self._context, self._worker, self._pool, self._step = context, worker, pool, step
@@ -39,6 +55,7 @@ class ServerStep:
         self._intake = Intake(step, self._slots)
         self._taken: dict[Slot, Exchange] = {}
         """Each leg's latest pass."""
+        self._products: dict[int, Product] = defaultdict(Product)
         self._held_bytes = self._positions_going_forward = 0
         self._slowest_s = 0.0
         """The longest turnaround among the slow passes that it has taken."""
@@ -165,9 +182,11 @@ class ServerStep:
         if isinstance(prediction, BadTensor):
             exchange.prediction.set_exception(refusal_of(prediction))
         elif prediction:
+            exchange.product, parcel = prediction
+            self._products[exchange.product].unanswered += 1
             stamp = slot.stamp
             stamp.replica, stamp.replica_step = step.replica, key[1]
-            summary, hidden = unpack(prediction)
+            summary, hidden = unpack(parcel)
             reply = pb.ForwardReply(stamp=stamp, prediction=summary)
             if self._context.base.config.logit_cap:
                 reply.hidden = hidden
@@ -184,6 +203,7 @@ class ServerStep:
         self.waited_s = max(self.waited_s, time.monotonic() - began)
         if not exchange.gradient.done():
             exchange.gradient.set_result(None)
+        await self._products[exchange.product].note_answer()
         gradient = pack(given, lease.tray) if (given := exchange.gradient.result()) else None
         result = await self._worker.call(Head.backward, self._sum, key, gradient, self._weight(slot, exchange))
         lease.is_answered = result is not None

@@ -29,7 +29,7 @@ from fleettune.split.worker.memory import Block
 from fleettune.split.worker.replicas import Lacking, ReplicaHere
 from fleettune.split.worker.sums import OpenSum, SumBlocks, new_number
 from fleettune.split.worker.trays import Parcel
-from fleettune.split.worker.trips import Reply, Terms, Trip, no_reply
+from fleettune.split.worker.trips import BackwardReply, ForwardReply, Terms, Trip, no_reply
 from fleettune.store.presence import LATE_AFTER_S
 from fleettune.wire.steps import LONGEST_UNSTORED_S, Collect, Order, Outcome, PassKey, Step
 
@@ -126,7 +126,7 @@ class Head:
         except EngineLost:
             return Outcome()
 
-    def forward(self, into: SumKey, key: PassKey, work: Parcel, terms: Terms, expected: int) -> Reply:
+    def forward(self, into: SumKey, key: PassKey, work: Parcel, terms: Terms, expected: int) -> ForwardReply:
         return own.forward(Trip(key, work, *terms), expected) if (own := self._sum(into)) else no_reply()
 
     async def slow_due_at(self, into: SumKey) -> float:
@@ -138,7 +138,7 @@ class Head:
         if own := self._sum(into):
             own.count_off(step, legs, expected)
 
-    def backward(self, into: SumKey, key: PassKey, gradient: Parcel | None, weight: float) -> Reply:
+    def backward(self, into: SumKey, key: PassKey, gradient: Parcel | None, weight: float) -> BackwardReply:
         return own.backward(key, gradient, weight) if (own := self._sum(into)) else no_reply()
 
     async def needs(self, weights: str) -> bool:
@@ -186,7 +186,7 @@ class Head:
             except (Lacking, EngineLost, BadTensor) as error:
                 outbox.send(number, error, None)
 
-        def pass_on(number: int, reply: Reply) -> None:
+        def pass_on(number: int, reply: asyncio.Future[Any]) -> None:
             outbox.send(number, None, reply.result())
 
         outbox = Outbox(writer)

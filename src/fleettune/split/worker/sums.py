@@ -21,7 +21,7 @@ from fleettune.split.worker.engine import Engine, Weights
 from fleettune.split.worker.engines import EngineLost, Engines, Process
 from fleettune.split.worker.memory import Block
 from fleettune.split.worker.trays import OnArrival, Parcel, unpack
-from fleettune.split.worker.trips import Reply, Trip, no_reply
+from fleettune.split.worker.trips import BackwardReply, ForwardReply, Trip, no_reply
 from fleettune.wire.steps import PassKey
 
 SPARE_S = 1.0
@@ -102,7 +102,7 @@ class OpenSum:
         self._slow = [trip for trip in self._slow if not trip.gradient.done()]
         return max(((trip.predicted_at or now) + trip.slow_s for trip in self._slow), default=0.0)
 
-    def forward(self, trip: Trip, expected: int) -> Reply:
+    def forward(self, trip: Trip, expected: int) -> ForwardReply:
         """The prediction, or None if the pass must wait for another step."""
         if self.sealed is not None or trip.key in self._admitted:
             return no_reply()
@@ -121,7 +121,7 @@ class OpenSum:
             self.dealer.hasten(self._slow_queue)
             self.dealer.hasten(self._quick_queue)
 
-    def backward(self, key: PassKey, gradient: Parcel | None, weight: float) -> Reply:
+    def backward(self, key: PassKey, gradient: Parcel | None, weight: float) -> BackwardReply:
         """The gradient at the cut, or None if the pass is in no sum."""
         if (trip := self._trips.get(key)) is None or trip.gradient.done():
             return no_reply()
@@ -178,7 +178,7 @@ class OpenSum:
             for trip, reply in zip(group, replies, strict=True):
                 trip.predicted_at = time.monotonic()
                 if not trip.prediction.done():
-                    trip.prediction.set_result(reply)
+                    trip.prediction.set_result(reply if isinstance(reply, BadTensor) else (number, reply))
                 if isinstance(reply, BadTensor):
                     trip.give_up()
             patience_s = max(trip.patience_s for trip in group)

@@ -2,17 +2,21 @@
 
 import asyncio
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from fleettune.model.codec import BadTensor
 from fleettune.split.worker.trays import Parcel, Tray
 from fleettune.wire.steps import PassKey
 
-Reply = asyncio.Future[Parcel | BadTensor | None]
+Predicted = tuple[int, Parcel]
+"""The number of a pass's product, and its prediction."""
+ForwardReply = asyncio.Future[Predicted | BadTensor | None]
+BackwardReply = asyncio.Future[Parcel | BadTensor | None]
 
 
-def no_reply() -> Reply:
-    (reply := Reply()).set_result(None)
+def no_reply() -> asyncio.Future[Any]:
+    reply = asyncio.Future[Any]()
+    reply.set_result(None)
     return reply
 
 
@@ -33,10 +37,10 @@ class Trip:
     patience_s: float
     slow_s: float = 0.0
     predicted_at: float | None = None
-    prediction: Reply = field(default_factory=asyncio.Future)
+    prediction: ForwardReply = field(default_factory=asyncio.Future)
     gradient: asyncio.Future[Parcel | None] = field(default_factory=asyncio.Future)
     weight: float = 0.0
-    result: Reply = field(default_factory=asyncio.Future)
+    result: BackwardReply = field(default_factory=asyncio.Future)
 
     @property
     def tray(self) -> Tray | None:
