@@ -14,6 +14,7 @@ if platform.machine() == "x86_64":
     INSTRUCTION_SETS["avx2"] = ["-mavx2", "-mfma"]
     INSTRUCTION_SETS["avx512"] = ["-mavx512f", "-mavx512bw", "-mfma", "-mprefer-vector-width=512"]
     INSTRUCTION_SETS["vnni"] = [*INSTRUCTION_SETS["avx512"], "-mavx512vnni"]
+    INSTRUCTION_SETS["amx"] = [*INSTRUCTION_SETS["vnni"], "-DAMX"]
 elif platform.machine() == "aarch64":
     INSTRUCTION_SETS["dotprod"] = ["-march=armv8.2-a+dotprod"]
 

@@ -84,7 +84,7 @@ def test_they_are_built_wherever_they_can_be():
 
 def test_the_native_code_stays_small():
     sources = Path(kernels.__file__).with_name("native").glob("*.[ch]")
-    assert 0 < sum(len(path.read_text().splitlines()) for path in sources) < 1000
+    assert 0 < sum(len(path.read_text().splitlines()) for path in sources) < 1300
 
 
 @layouts

@@ -156,6 +156,16 @@ static __attribute__((noinline)) void sum_chains(const Word **words, const float
 }
 #endif
 
+INLINE Vector plus_scaled(Vector before, Integers sums, Vector scales) {
+    const Vector values = __builtin_convertvector(sums, Vector);
+#ifdef AMX /* left to itself, GCC would fuse this in one unit's loop and not in the other's */
+    __asm__("vfmadd231ps %2, %1, %0" : "+v"(before) : "v"(values), "v"(scales));
+    return before;
+#else
+    return before + values * scales;
+#endif
+}
+
 /* One tile of out = start + operand @ panels. Meanwhile it fetches from `ahead` on, `pace` floats at each turn. */
 INLINE void tile(const Product *p, const Matrix *start, const Matrix *out, Index i, Index j, const float *ahead,
                  Index pace, int width) {
@@ -190,14 +200,21 @@ INLINE void tile(const Product *p, const Matrix *start, const Matrix *out, Index
         UNROLLED(v, width) {
             const Vector scales = ((const Vector *)(panel + v * down))[depth] * float_of(words[r][depth]);
             const Vector before = from.values ? vectors(from, i + r)[j + v] : (Vector){0};
-            vectors(to, i + r)[j + v] = before + __builtin_convertvector(sums[r][v], Vector) * scales;
+            vectors(to, i + r)[j + v] = plus_scaled(before, sums[r][v], scales);
         }
     }
 }
 
+#ifdef AMX
+#include "amx.h"
+#endif
+
 /* out = start + the products. A column of tiles reads the same panels, and meanwhile fetches the next column's at an
    even pace. The last column fetches `then`, if there is one. Both sides of the first must be from `round_row`. */
 static const char *add_products(Product *products, int count, Matrix start, Matrix out, const float *then) {
+#ifdef AMX
+    if (suits_amx(products->operand)) return add_products_by_amx(products, count, start, out);
+#endif
     const Index pace = LESSER(16, WIDTH * LANES * HEIGHT / GREATER(1, rounded_up(out.rows, HEIGHT)) + 1);
 #if LANES == 8
     const Matrix x = products->operand;

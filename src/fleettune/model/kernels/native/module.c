@@ -8,6 +8,9 @@
 
 #if defined(__aarch64__) && defined(__linux__)
 #include <sys/auxv.h>
+#elif defined(__x86_64__) && defined(__linux__)
+#include <cpuid.h>
+#include <sys/syscall.h>
 #endif
 
 static const char *view(PyObject *object, char letter, Py_buffer *buffer, Matrix *m) {
@@ -57,12 +60,25 @@ static PyObject *room(PyObject *module, PyObject *size) {
     return made ? Py_BuildValue("Nn", made, -(uintptr_t)PyByteArray_AsString(made) % 64) : NULL;
 }
 
+/* Linux lets a process use AMX once it has asked. Its threads and its forks then may too. */
+INLINE bool obtain_amx(void) {
+#if defined(__x86_64__) && defined(__linux__)
+    enum { INT8_BIT = 25, REQUEST_PERMISSION = 0x1023, TILE_DATA = 18 };
+    unsigned unused, features;
+    if (!__get_cpuid_count(7, 0, &unused, &unused, &unused, &features) || !(features >> INT8_BIT & 1)) return false;
+    return syscall(SYS_arch_prctl, REQUEST_PERMISSION, TILE_DATA) == 0;
+#else
+    return false;
+#endif
+}
+
 /* Whether this processor can run each build, fastest first. Ask the baseline build. */
 static PyObject *runnable(PyObject *module, PyObject *nothing) {
 #if defined(__x86_64__)
     const bool avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma");
     const bool avx512 = __builtin_cpu_supports("avx512bw"), vnni = avx512 && __builtin_cpu_supports("avx512vnni");
-    return Py_BuildValue("{sisisisi}", "vnni", vnni, "avx512", avx512, "avx2", avx2, "baseline", true);
+    const bool amx = vnni && obtain_amx();
+    return Py_BuildValue("{sisisisisi}", "amx", amx, "vnni", vnni, "avx512", avx512, "avx2", avx2, "baseline", true);
 #elif defined(__aarch64__) && defined(__linux__)
     return Py_BuildValue("{sisi}", "dotprod", (getauxval(AT_HWCAP) & HWCAP_ASIMDDP) != 0, "baseline", true);
 #else
