@@ -1,5 +1,7 @@
 """Mixers that carry a state: it follows each example's own text, shared or not, and reaches no other example."""
 
+import math
+
 import numpy as np
 import pytest
 import torch
@@ -12,7 +14,9 @@ from fleettune.model.adapter import VERSION_CODEC, PackedFile, by_layer, of_laye
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, Branch, Layout, sequences_of
 from fleettune.model.codec import BadTensor, Codec, decode, encode
+from fleettune.model.config import ModelConfig
 from fleettune.model.export import import_peft
+from fleettune.model.footprint import device_flops, server_flops
 from fleettune.model.gguf_export import export_base
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.half import GpuHalf
@@ -24,7 +28,7 @@ from fleettune.model.server_half import ServerHalf
 from fleettune.model.stack import Stack
 from fleettune.model.stored_layer import LayerCodec, StoredLayer
 from tests.support.families import FAMILIES, LFM2, QWEN_3_5, random_model
-from tests.support.models import WHOLE_BLOCKS, model_with_a_tokenizer, random_adapter, random_examples
+from tests.support.models import WHOLE_BLOCKS, model_with_a_tokenizer, random_adapter, random_config, random_examples
 from tests.support.passes import error, exchange, loss_and_gradient, pass_of, true_gradient
 from tests.support.reference import Reference, assert_same_loss, products
 
@@ -200,6 +204,17 @@ def test_layers_of_different_sizes_are_stepped_apart_as_they_are_together(base):
     directions = [part.direction(own) for part, own in zip(parts, np.split(gradient, ends), strict=True)]
     assert error(np.concatenate(directions), whole.direction(gradient)) < 1e-4
     assert [np.mean(each**2) for each in directions] == pytest.approx([1] * 4, rel=1e-3)
+
+
+def test_the_planner_counts_what_the_recurrence_costs(tmp_path):
+    """At this shape, which is that of Qwen 3.5 0.8B, it was measured at about twice the layer's products."""
+    shape = {"hidden_size": 1024, "intermediate_size": 3584, "linear_num_value_heads": 16, "num_hidden_layers": 4}
+    random_config("qwen3_5_text", **shape).save_pretrained(tmp_path)
+    config = ModelConfig.load(tmp_path)
+    in_products = 4 * sum(math.prod(config.shape(name)) for name in config.projections(1))
+    on_a_device = device_flops(config, cut=2, rank=1) - device_flops(config, cut=1, rank=1)
+    on_a_server = server_flops(config, 1, 1, answer_share=0.2) - server_flops(config, 2, 1, answer_share=0.2)
+    assert [on_a_device, on_a_server] == pytest.approx([3 * in_products] * 2, rel=0.1)
 
 
 def test_qwen_3_5s_text_model_is_read_as_transformers_saves_it_out_of_the_whole(tmp_path):

@@ -7,13 +7,14 @@ import math
 from collections.abc import Sequence
 
 from fleettune.model.adapter import VERSION_CODEC, factor_widths, keys_of, packed_size
-from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import MIXER_PROJECTIONS, ModelConfig
 from fleettune.model.weights import TILE, is_kept
 
 _FLOAT = 4
 _SLOWEST_FLOPS, _SLOWEST_VALUES_PER_S = 1e10, 1e7
 _USUAL_RANK = 32  # a graph also keeps each product with a first factor
+_FLOPS_A_STATE_VALUE = 700
+"""The delta rule, forward and backward, takes as long as so many of the products' operations (journal/mixers.md)."""
 
 
 def device_bytes(config: ModelConfig, cut: int, rank: int, version_rank: int, positions: int) -> int:
@@ -32,13 +33,8 @@ def device_bytes(config: ModelConfig, cut: int, rank: int, version_rank: int, po
     return _FLOAT * (weights + leg + max(backward, 3 * rank * direction))
 
 
-def slot_bytes(config: ModelConfig, positions: int, codec: Codec) -> int:
-    """What a split server holds for a leg between steps: its last request and reply, and the next request."""
-    return 3 * encoded_size((positions, config.width), codec)
-
-
 def pass_bytes(config: ModelConfig, positions: int) -> int:
-    """What it holds besides between a step's two trips, without the graph."""
+    """What a split server holds for a pass between a step's two trips, without the graph."""
     return _FLOAT * 2 * positions * config.width
 
 
@@ -69,7 +65,8 @@ def device_flops(config: ModelConfig, cut: int, rank: int, skips: float = 0) -> 
     projections = [name for _, name in keys_of(config, range(cut))]
     forward = _flops(config, 0, projections) / 2
     both = _flops(config, rank, projections) - _flops(config, 0, MIXER_PROJECTIONS[config.mixer_at(0)][:-1]) / 2
-    return (both + skips * forward) / (1 + skips)
+    recurrence = _recurrence_flops(config, range(cut))  # of which a third goes forward
+    return (both + recurrence + skips * (forward + recurrence / 3)) / (1 + skips)
 
 
 def server_flops(config: ModelConfig, cut: int, rank: int, answer_share: float) -> float:
@@ -79,7 +76,7 @@ def server_flops(config: ModelConfig, cut: int, rank: int, answer_share: float) 
     everywhere = _flops(config, rank, [*(name for _, name in keys_of(config, range(cut, last))), *reading])
     asking = [name for name in config.projections(last) if name not in reading]
     at_answers = _flops(config, rank, asking) + 4 * config.vocab * config.width
-    return everywhere + answer_share * at_answers
+    return everywhere + _recurrence_flops(config, range(cut, config.layers)) + answer_share * at_answers
 
 
 def longest_piece_s(config: ModelConfig, rank: int, positions: int, token_limit: int) -> float:
@@ -93,6 +90,11 @@ def longest_piece_s(config: ModelConfig, rank: int, positions: int, token_limit:
 
 def _flops(config: ModelConfig, rank: int, projections: Sequence[str]) -> int:
     return sum(4 * math.prod(config.shape(name)) + 6 * rank * sum(config.shape(name)) for name in projections)
+
+
+def _recurrence_flops(config: ModelConfig, layers: range) -> int:
+    state = config.delta.key_dim * config.delta.values
+    return _FLOPS_A_STATE_VALUE * state * list(map(config.mixer_at, layers)).count("delta_net")
 
 
 def _direction(config: ModelConfig, layers: range) -> int:
