@@ -47,7 +47,7 @@ def score(folder: Path, model: Path, task: str, adapter: Adapter) -> np.ndarray:
     """2 x E: each held-out example's points, and its share of the loss in nats per token."""
     examples = [{"prompt": each.prompt, "completion": each.completion} for each in _truth(folder, model).heldout[task]]
     exam, marker, marks = Examination(examples, Encoder(model, TOKEN_LIMIT)), Marker(BaseModel(model), adapter), {}
-    for group in grouped(exam.questions):
+    for group in grouped(exam.questions, marker.config):
         marks |= zip(group, finished(marker.marking([exam.questions[at] for at in group], exam.end_ids)), strict=True)
     results = exam.results([marks[at] for at in sorted(marks)])
     points_E = 100 * np.array(results.matches if task in LABELLING else results.overlaps["ROUGE-L"])

@@ -88,7 +88,7 @@ def answers(adapter: Adapter, pairs: list[Pair]) -> list[str]:
     marker, encoder = Marker(BaseModel(SMALL_MODEL), adapter), Encoder(SMALL_MODEL)
     encoded = (encoder.encode(prompt, label) for prompt, label in pairs)
     questions, written = [Question(each.ids, each.answer, (), LONGEST_ANSWER) for each in encoded], {}
-    for group in grouped(questions):
+    for group in grouped(questions, marker.config):
         marks = finished(marker.marking([questions[index] for index in group], encoder.end_ids()))
         written |= {index: encoder.decode(mark.written) for index, mark in zip(group, marks, strict=True)}
     return [written[index] for index in range(len(pairs))]

@@ -7,17 +7,21 @@ import pytest
 import torch
 from torch.utils._pytree import tree_leaves
 
+from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import BadTensor, Codec
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.half import GpuHalf
+from tests.support.families import FAMILIES, random_model
 from tests.support.gpu_half import batches_of, model_of_whole_blocks, results
 from tests.support.models import random_adapter
 from tests.support.passes import error, exchange, pass_of
 
 
 @pytest.fixture(scope="module")
-def base(tmp_path_factory):
+def base(request, tmp_path_factory):
+    if family := getattr(request, "param", None):
+        return BaseModel(random_model(tmp_path_factory.mktemp("model"), **FAMILIES[family]))
     return model_of_whole_blocks(tmp_path_factory.mktemp("model"))
 
 
@@ -30,6 +34,7 @@ def passes_of(half, batches):
     return [pass_of(half._base, random_adapter(half._base.config, 8), batch, 1, Codec.EXACT) for batch in batches]
 
 
+@pytest.mark.parametrize("base", [None, "lfm2", "qwen 3.5", "qwen 3.5 with vision"], indirect=True)
 @pytest.mark.parametrize("lengths", [[[2]] * 30, [[190], *[[2] * 16] * 8], [[40] * 4] * 4], ids=str)
 def test_a_kept_graph_takes_no_more_than_is_budgeted(half, lengths):
     batches = [Batch.of([(np.arange(length) % 50, 1) for length in each]) for each in lengths]

@@ -7,11 +7,12 @@ from peft import PeftModel
 
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.config import ModelConfig
 from fleettune.model.export import export_peft
 from fleettune.model.marking import GROUP_EXAMPLES, GROUP_TOKENS, Marker, Question, finished, grouped
 from fleettune.model.tokens import Encoder
 from tests.support.families import FAMILIES, VARIANTS, random_model
-from tests.support.models import random_adapter
+from tests.support.models import random_adapter, random_config
 from tests.support.reference import loaded
 
 
@@ -52,8 +53,18 @@ def test_an_answer_stops_at_its_end_token_and_rounding_changes_few():
 
 def test_groups_have_every_question_once_within_their_limits():
     questions = [Question([1] * length, 1, (), length % 7) for length in (*range(2, 400, 3), *[5] * 70, 9000)]
-    groups = list(grouped(questions))
+    groups = list(grouped(questions, ModelConfig.load(SMALL_MODEL)))
     assert sorted(index for group in groups for index in group) == list(range(len(questions)))
     for group in groups:
         tokens = sum(len(questions[index].ids) + questions[index].most_tokens for index in group)
         assert len(group) == 1 or (len(group) <= GROUP_EXAMPLES and tokens <= GROUP_TOKENS)
+
+
+@pytest.mark.parametrize(("value_heads", "layers", "most"), [(16, 24, 11), (32, 32, 4)])
+def test_a_groups_recurrent_states_stay_within_200_mb(tmp_path, value_heads, layers, most):
+    """Those of Qwen 3.5 take 18 MB for each answer at 0.8B, and 48 MB at 4B."""
+    random_config("qwen3_5_text", linear_num_value_heads=value_heads, num_hidden_layers=layers).save_pretrained(
+        tmp_path
+    )
+    groups = list(grouped([Question([1, 2], 1, (), 5)] * 40, ModelConfig.load(tmp_path)))
+    assert max(map(len, groups)) == most and sum(map(len, groups)) == 40

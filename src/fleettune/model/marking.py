@@ -15,6 +15,7 @@ from fleettune.model import kernels
 from fleettune.model.arrays import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
+from fleettune.model.config import ModelConfig
 from fleettune.model.kernels.portable import Norm
 from fleettune.model.layer import Layer
 from fleettune.model.mixers.mixer import Cache, Prompt
@@ -26,6 +27,8 @@ InPieces = Generator[None, None, T]
 
 GROUP_EXAMPLES, GROUP_TOKENS = 32, 3072
 """The most that is marked together. A written token costs a reading of all the weights, which the group shares."""
+GROUP_STATE_BYTES = 200 << 20
+"""A Gated DeltaNet's cache is megabytes however short the text, so a group of such a model has fewer examples."""
 WORST_LOSS = 1e3
 """Stands for a loss that is not finite."""
 
@@ -53,12 +56,14 @@ class Mark(NamedTuple):
     """The likeliest token each time, without the one that ends the answer."""
 
 
-def grouped(questions: Sequence[Question]) -> Iterator[list[int]]:
+def grouped(questions: Sequence[Question], config: ModelConfig) -> Iterator[list[int]]:
     """The questions' indices, in groups whose answers are of like length, the longest first."""
+    state_bytes = 4 * config.delta.key_dim * config.delta.values * config.mixers.count("delta_net")
+    most_examples = min(GROUP_EXAMPLES, GROUP_STATE_BYTES // max(state_bytes, 1))
     group, tokens = list[int](), 0
     for index in sorted(range(len(questions)), key=lambda index: -questions[index].most_tokens):
         size = len(questions[index].ids) + questions[index].most_tokens
-        if group and (len(group) == GROUP_EXAMPLES or tokens + size > GROUP_TOKENS):
+        if group and (len(group) >= most_examples or tokens + size > GROUP_TOKENS):
             yield group
             group, tokens = [], 0
         group.append(index)
@@ -98,6 +103,7 @@ class Marker:
         start = Start(base, adapter, min(len(a_RI) for a_RI, _ in adapter.values()), is_steady=True)
         trained = {key: start.top(*key) for key in adapter}
         self._layers = [Layer(start, index, trained, self._run) for index in range(base.config.layers)]
+        self.config = base.config
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
 
     @classmethod

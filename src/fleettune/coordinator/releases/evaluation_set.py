@@ -98,7 +98,7 @@ class EvaluationSets:
             self.progress[name] = self.progress[name][0] + len(group), self.progress[name][1]
             return dict(zip(group, marks, strict=True))
 
-        groups = list(grouped(examination.questions))
+        groups = list(grouped(examination.questions, self._context.base.config))
         try:
             async with asyncio.TaskGroup() as tasks:
                 jobs = [[tasks.create_task(mark(version, group)) for group in groups] for version in versions]

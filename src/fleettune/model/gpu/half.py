@@ -25,6 +25,7 @@ from fleettune.model.gpu.packing import FILLER
 from fleettune.model.gpu.plain import PlainHalf
 from fleettune.model.gpu.pointwise import scaled_sum
 from fleettune.model.gpu.projection import fused
+from fleettune.model.gpu.recurrent import Order
 from fleettune.model.gpu.shortlist import CHANCES
 from fleettune.model.gpu.transfers import Pending, download
 from fleettune.model.gradient_sum import SHORTEST
@@ -130,7 +131,8 @@ class GpuHalf(PlainHalf):
             values += whole.positions * early + (whole.answer_positions if is_last else whole.positions) * late
         values += whole.answer_positions * stream
         angles = config.head_dim * len(set(config.attention)) * whole.positions
-        return self._gpu.dtype.itemsize * values + 4 * angles + 32 * sum(whole.lengths)
+        order = Order.most_bytes(whole, config.taps) if config.taps else 0
+        return self._gpu.dtype.itemsize * values + 4 * angles + 32 * sum(whole.lengths) + order
 
     def predict(self, hidden_TD: Floats, layout: Layout) -> Prediction:
         with suppress(torch.OutOfMemoryError):

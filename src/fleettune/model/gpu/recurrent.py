@@ -49,6 +49,11 @@ class Order(NamedTuple):
         levels = [upload(np.array(each)) for each in parents.values()]
         return cls(upload(np.array(earlier_JT)[1:]), upload(rows_PC), upload(places_T), levels)
 
+    @staticmethod
+    def most_bytes(layout: Layout, taps: int) -> int:
+        chunks = len(layout.lengths) + np.count_nonzero(layout.shared) + layout.positions // CHUNK
+        return 8 * (taps * layout.positions + (CHUNK + 1) * int(chunks))
+
 
 Arithmetic = Callable[[Tensor, Order, Mapping[str, Tensor], ModelConfig], Tensor]
 """Mixes the first projection's output, in float32, given the layer's constants."""

@@ -166,7 +166,7 @@ def _results(marker: Marker, examination: Examination, version: Version) -> Resu
         ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads,
         click.progressbar(length=len(questions), label=label, show_pos=True, file=sys.stderr) as bar,
     ):
-        for some in threads.map(mark, grouped(questions)):
+        for some in threads.map(mark, grouped(questions, marker.config)):
             marks |= some
             bar.update(len(some))
     return examination.results([marks[index] for index in range(len(questions))])
