@@ -15,6 +15,7 @@ from fleettune.coordinator.admission.pacing import (
     rehearsal_pass_examples,
     rehearsal_ratio,
     rehearsal_turn,
+    slow_pass_examples,
 )
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.wait_queue import WaitingDevice
@@ -510,6 +511,11 @@ def test_a_slow_device_holds_back_no_new_work_and_rehearsal_lasts_for_it():
     load = Load(12_000, 12, slow_passes=1000)
     assert pass_examples(1000, 1000, load, 16) > 9
     assert rehearsal_pass_examples(1000, load, 16) == 1
+
+
+@pytest.mark.parametrize(("trained", "examples"), [(0, 4), (5000, 8), (9000, 12)])
+def test_a_slow_devices_pass_makes_up_only_for_the_steps_that_it_has_missed(trained, examples):
+    assert slow_pass_examples(4, 400, Load(10_000, 25, trained=trained), 16) == pytest.approx(examples)
 
 
 def test_a_cluster_keeps_pace_with_no_device_that_is_slow_silent_or_finished():

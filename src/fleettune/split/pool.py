@@ -15,6 +15,7 @@ from fleettune.split.slot import Slot
 from fleettune.split.uploads import Uploads
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import SLOWEST_BYTES_PER_S
+from fleettune.wire.deadlines import DEADLINE_S, SLOW_EXTRA_S
 from fleettune.wire.refusals import Crowded, Reason, Refused
 
 log = logging.getLogger(__name__)
@@ -119,11 +120,11 @@ class SlotPool:
             ended = self.ended[ticket.device]
         if len(self.slots) >= self.capacity:
             raise Crowded("every slot is taken")
-        slot = self.slots[ticket.device] = self.by_leg[ticket.leg] = Slot(
-            ticket,
-            bool(ended and ended.has_idled),
-            ended.turnarounds_s if ended and ended.codec == ticket.codec else (),
-        )
+        turnarounds_s = ended.turnarounds_s if ended and ended.codec == ticket.codec else ()
+        if ticket.is_slow and not turnarounds_s:
+            turnarounds_s = (DEADLINE_S + SLOW_EXTRA_S,)
+        slot = Slot(ticket, bool(ended and ended.has_idled), turnarounds_s)
+        self.slots[ticket.device] = self.by_leg[ticket.leg] = slot
         largest = KEPT_TENSORS * self._largest_bytes
         self._charges[slot] = Charge(held=largest, latest=largest)
         self._charged_bytes += largest

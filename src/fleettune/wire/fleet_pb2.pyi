@@ -2271,6 +2271,7 @@ class Ticket(_message.Message):
     BATCH_FIELD_NUMBER: _builtins.int
     PASS_EXAMPLES_FIELD_NUMBER: _builtins.int
     HASTE_FIELD_NUMBER: _builtins.int
+    IS_SLOW_FIELD_NUMBER: _builtins.int
     MAX_POSITIONS_FIELD_NUMBER: _builtins.int
     CODEC_FIELD_NUMBER: _builtins.int
     SKIPS_FIELD_NUMBER: _builtins.int
@@ -2303,6 +2304,8 @@ class Ticket(_message.Message):
     """their mean in a pass, so that a cluster's legs end together; 0 is the whole batch"""
     haste: _builtins.float
     """where passes queue for a step, its own wait counts so many times; 0 is once"""
+    is_slow: _builtins.bool
+    """its device proved slow in its last leg, so its first gradient is waited for longer"""
     max_positions: _builtins.int
     """in one step"""
     codec: _builtins.int
@@ -2348,6 +2351,7 @@ class Ticket(_message.Message):
         batch: _builtins.int = ...,
         pass_examples: _builtins.float = ...,
         haste: _builtins.float = ...,
+        is_slow: _builtins.bool = ...,
         max_positions: _builtins.int = ...,
         codec: _builtins.int = ...,
         skips: _builtins.int = ...,
@@ -2365,7 +2369,7 @@ class Ticket(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "epochs", b"epochs", "expires_at", b"expires_at", "haste", b"haste", "is_private", b"is_private", "is_rehearsal", b"is_rehearsal", "is_replay", b"is_replay", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "pass_examples", b"pass_examples", "passes", b"passes", "rank", b"rank", "replaced_keys", b"replaced_keys", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "epochs", b"epochs", "expires_at", b"expires_at", "haste", b"haste", "is_private", b"is_private", "is_rehearsal", b"is_rehearsal", "is_replay", b"is_replay", "is_slow", b"is_slow", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "pass_examples", b"pass_examples", "passes", b"passes", "rank", b"rank", "replaced_keys", b"replaced_keys", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

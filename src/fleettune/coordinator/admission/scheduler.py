@@ -187,6 +187,7 @@ class Scheduler:
             batch=plan.batch,
             pass_examples=pass_examples,
             haste=haste,
+            is_slow=state.devices[assignment.device].is_slow,
             max_positions=plan.max_positions,
             codec=plan.codec,
             skips=plan.skips,
