@@ -274,12 +274,14 @@ class Start(msgspec.Struct, frozen=True, array_like=True):
 
 
 class AnswerSet(msgspec.Struct, frozen=True, array_like=True):
-    """The answers in the file from which a labelling task was declared: see `device/training/answer_sets.py`."""
+    """The answers in the file from which a task was declared: see `device/training/answer_sets.py`."""
 
     hashes: bytes
     """Four bytes for each different answer."""
     coverage: float
     """The share of the task's examples that are likely to give one of them."""
+    short_share: float = 1.0
+    """A task of free text has no hashes. This share of its different answers are short and no copies, as labels are."""
 
 
 class Declare(Record, frozen=True):
@@ -296,7 +298,6 @@ class Declare(Record, frozen=True):
     like: list[str] = []
     """The retired clusters that did such work."""
     answer_set: AnswerSet | None = None
-    """None for a task of free text."""
 
 
 class Retire(Record, frozen=True):

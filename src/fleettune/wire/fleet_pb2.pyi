@@ -2145,7 +2145,7 @@ class Centres(_message.Message):
 
     @_builtins.property
     def answer_sets(self) -> _containers.RepeatedCompositeFieldContainer[Global___AnswerSet]:
-        """of each cluster that trains only declared labelling tasks"""
+        """of each cluster that trains only declared tasks"""
 
     @_builtins.property
     def groups(self) -> _containers.RepeatedCompositeFieldContainer[Global___GroupCentres]: ...
@@ -2200,28 +2200,32 @@ Global___GroupCentres: _TypeAlias = GroupCentres  # noqa: Y015
 
 @_typing.final
 class AnswerSet(_message.Message):
-    """The answers in the file from which the operator declared a labelling task."""
+    """The answers in the file from which the operator declared a task."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
     CLUSTER_FIELD_NUMBER: _builtins.int
     HASHES_FIELD_NUMBER: _builtins.int
     COVERAGE_FIELD_NUMBER: _builtins.int
+    SHORT_SHARE_FIELD_NUMBER: _builtins.int
     cluster: _builtins.str
     hashes: _builtins.bytes
     """four bytes for each different answer"""
     coverage: _builtins.float
     """the share of the task's examples that are likely to give one of them"""
+    short_share: _builtins.float
+    """without hashes, the task is free text, and this share of its answers are like labels"""
     def __init__(
         self,
         *,
         cluster: _builtins.str = ...,
         hashes: _builtins.bytes = ...,
         coverage: _builtins.float = ...,
+        short_share: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "coverage", b"coverage", "hashes", b"hashes"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "coverage", b"coverage", "hashes", b"hashes", "short_share", b"short_share"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
