@@ -813,3 +813,4 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2200 | [A parted clone trained again the lines that it shared with its original](2200-a-parted-clone-trained-shared-lines-again.md) | mended |
 | 2270 | [llama.cpp wrote nonsense where a model's activations overflow float16](2270-llama-cpp-wrote-nonsense-where-activations-overflow.md) | mended |
 | 2271 | [The lab's judge left out Gemma 2's cap on logits](2271-the-labs-judge-left-out-gemma-2s-cap.md) | mended |
+| 2303 | [A replay was counted short, and the audit called that a breach](2303-a-replay-was-counted-short.md) | mended |

@@ -173,6 +173,21 @@ def test_a_lost_disks_leg_is_replayed_from_whatever_is_left_of_its_file(tmp_path
     assert backlog.is_replay and sorted(replayed) == sorted(each for each in kept if each < 110)
 
 
+@pytest.mark.parametrize(("lines", "left"), [(38, 38), (100, 95)])
+def test_a_replay_is_counted_whole_though_its_lost_disk_held_none_of_its_lines_back(tmp_path, lines, left):
+    (machine := Machine(tmp_path)).write("day.jsonl", range(lines))
+    machine.night(most_legs=0)
+    taught = pb.Taught(leg=1, examples=38, rows=machine.list.ranges.of(machine.backlog.rows_from(0)))
+    machine.wipe()
+    machine.night(most_legs=0)
+    machine.list.ranges.recall(taught)
+    machine.night(most_legs=0)
+    (backlog := machine.backlog).taught = taught
+    backlog.select(8)
+    assert backlog.is_replay and len(backlog.examples) == 38
+    assert backlog.total == backlog.counts["usable"] == left
+
+
 def test_the_fullest_ranges_of_a_leg_are_within_the_limit(tmp_path):
     (machine := Machine(tmp_path)).write("day.jsonl", range(4 * ranges.MOST_RANGES))
     machine.night(most_legs=0)

@@ -207,6 +207,9 @@ class Backlog:
         with self._database.reading() as db:
             position = one(db, "SELECT position FROM device")
             to_hold = {name: _to_hold(db, self._night, name, counts, most_held_back) for name in counts}
+            if counts and self.is_replay:  # rows that a replica has learnt cannot be held back
+                untaught = counts[self.cluster] - len(set(window.rows) - set(self._was_to_hold))
+                to_hold[self.cluster] = min(to_hold[self.cluster], max(untaught, 0))
             held = one(db, f"SELECT count(*) FROM held_back WHERE night = ? AND {IS_CONFIRMED}", self._night)
             parked = f"SELECT count(*) FROM rows JOIN queues ON queues.id = queue WHERE state = {Row.PARKED}"
             self.counts["rewritten"] = one(db, "SELECT coalesce(sum(unsure), 0) FROM files")
