@@ -1,6 +1,6 @@
 """What one step of a replica's optimizer costs a core, as engines take it: a layer at a time.
 
-    OMP_NUM_THREADS=1 taskset -c 0 python -m benchmarks.speed.optimizer [--model FOLDER] [--sums N] [--profile]
+OMP_NUM_THREADS=1 taskset -c 0 python -m benchmarks.speed.optimizer [--model FOLDER] [--sums N] [--profile]
 """
 
 import cProfile

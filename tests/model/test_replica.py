@@ -110,6 +110,17 @@ def test_gradients_of_any_length_give_finite_steps_of_bounded_length(length):
         assert np.sqrt(np.mean((replica.parameters - before) ** 2)) <= 1.01 * replica.rate * TOKENS
 
 
+@pytest.mark.parametrize(("size", "rank"), [(1, 1), (32, 0), (32, 1), (32, 40), (128, 3), (128, 200)])
+@pytest.mark.parametrize("scale", [1e-9, 1.0, 1e6])
+def test_the_optimizers_roots_are_those_of_the_eigenvalues(size, rank, scale):
+    x = np.random.default_rng(0).standard_normal((3, size, rank), np.float32)
+    matrix = muon._floored(np.float32(scale) * x @ x.mT)
+    values, vectors = np.linalg.eigh(matrix.astype(np.float64))
+    for ours, power in zip(muon._square_roots(matrix), (0.5, -0.5), strict=True):
+        theirs = (vectors * values[:, None] ** power) @ vectors.mT
+        assert ours.dtype == np.float32 and np.linalg.norm(ours - theirs) < 2e-3 * np.linalg.norm(theirs)
+
+
 def test_the_optimizer_steps_further_along_columns_whose_gradients_are_small():
     rng, optimizer = np.random.default_rng(0), Muon(UPPER)
     for _ in range(200):

@@ -4,6 +4,7 @@ A factor has only `rank` rows, so orthogonalizing it needs only their small Gram
 blocks, and a few blocks are refreshed in each step, so that no step takes much longer than another.
 """
 
+import math
 from copy import copy
 from functools import cached_property
 from itertools import accumulate, groupby, pairwise
@@ -154,8 +155,9 @@ class _Whitener:
 
     def refresh(self, layers: slice) -> None:
         if len(self._rows_LRR[layers]):
-            self.row_root_LRR[layers] = _inverse_root(self._rows_LRR[layers], 0.25)
-            self._column_root_LNBB[layers] = _inverse_root(self._columns_LNBB[layers], 0.5)
+            root_LRR, _ = _square_roots(_floored(self._rows_LRR[layers]))
+            _, self.row_root_LRR[layers] = _square_roots(root_LRR)
+            _, self._column_root_LNBB[layers] = _square_roots(_floored(self._columns_LNBB[layers]))
 
     def whitened(self, gradient_LRW: Floats) -> tuple[Floats, Floats]:
         """The gradient with its columns whitened, and its rows' Gram matrix in that metric."""
@@ -171,11 +173,30 @@ class _Whitener:
         return x_LRW.reshape(*x_LRW.shape[:2], -1, self._block).swapaxes(1, 2)
 
 
-def _inverse_root(covariance: Floats, power: float) -> Floats:
-    note_progress()
-    values, vectors = np.linalg.eigh(covariance)
-    values = np.abs(values) + FLOOR * values.mean(-1, keepdims=True) + 1e-6
-    return (vectors * values[..., None, :] ** -power) @ vectors.mT
+def _floored(covariance: Floats) -> Floats:
+    size = covariance.shape[-1]
+    floor = FLOOR * np.linalg.trace(covariance)[..., None, None] / size + 1e-6
+    return covariance + floor * np.eye(size, dtype=np.float32)
+
+
+def _square_roots(matrix: Floats) -> tuple[Floats, Floats]:
+    """The square root of each matrix of a stack, and its inverse, by the coupled Newton-Schulz iteration.
+
+    No eigenvalue may be under `FLOOR` times their mean. That bound says how far each iteration may stretch the least.
+    """
+    identity = np.eye(matrix.shape[-1], dtype=np.float32)
+    scale = 1.01 * np.linalg.trace(matrix)[..., None, None]  # over the largest eigenvalue, whatever is rounded
+    root, inverse = matrix / scale, identity
+    least = 0.9 * math.sqrt(FLOOR / len(identity))  # bounds the roots of the eigenvalues of `inverse @ root`
+    while least < 1 - 1e-5:
+        note_progress()
+        stretch = math.sqrt(3 / (1 + least + least**2))
+        turn = inverse @ root
+        turn *= -(stretch**3) / 2
+        turn += 1.5 * stretch * identity
+        root, inverse = root @ turn, turn @ inverse
+        least = 1.5 * stretch * least - (stretch * least) ** 3 / 2
+    return root * np.sqrt(scale), inverse / np.sqrt(scale)
 
 
 def _orthogonalizer(gram_RR: Floats) -> Floats:
