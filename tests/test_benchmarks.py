@@ -100,6 +100,7 @@ TINY = {
     "quality.morning": Tiny(f"{{out}} {FLEET}"),
     "quality.privacy": Tiny("simulate {inputs}/task-specific-datasets/banking_data --epsilon=4 --examples=8 --step=4"),
     "quality.real_model": Tiny("{model} --out={out}", f"FLEET, ANSWER_TOKENS = '{FLEET}', 2; {NO_VERDICT}"),
+    "quality.shortlist": Tiny("{inputs}/workload damage --steps=1 --products=1 --heldout=4"),
     "quality.simulation": Tiny("{inputs}/workload damage"),
     "robustness.holders": Tiny("{out} slow", "HONEST, HOLDERS, SECONDS = 2, 1, 3"),
     "robustness.idlers": Tiny("{out} idle", "IDLERS, BESIDE_IDLERS, SECONDS = 1, 2, 3"),
@@ -125,6 +126,7 @@ TINY = {
     "speed.fleet_size": Tiny("--devices=4", "EXAMPLES = 12"),
     "speed.gpu": Tiny("{model} --device=cpu --step=4 --examples=2 --steps=1", "PEFT_BATCH = 4"),
     "speed.host": Tiny("{model} --devices=4 --device-processes=1 --clusters=1 --examples=1 --seconds=1"),
+    "speed.optimizer": Tiny("--sums=1 --profile"),
     "speed.phases": Tiny("{inputs}/workload {out}/run all={out}/times/seconds.npz", A_WATCHED_NIGHT),
     "speed.pilot_night": Tiny("{out} --model={model} --devices=6 --examples=12 --heldout=20 -- --split-servers=1"),
     "speed.replayed_night": Tiny(
