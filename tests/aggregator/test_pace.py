@@ -16,6 +16,10 @@ def pace_of(turnarounds_s: list[float]) -> Pace:
     return own
 
 
+def has_time_for(own: Pace, device: str) -> bool:
+    return SLACK * own.turnaround_s(device) <= own.patience_s
+
+
 @pytest.mark.parametrize("slow", [11, 89])
 def test_usual_devices_are_not_slow_even_when_half_of_those_seen_are(slow):
     usual = [0.01] * 5 + [0.04] * 20 + [0.15 + index / 400 for index in range(64)]
@@ -46,7 +50,7 @@ def test_a_small_cluster_waits_for_a_device_that_dawdles_but_never_for_half_a_mi
 def test_every_step_has_time_for_a_slow_device_that_meets_its_deadline():
     own = pace_of([1.3, *[0.01] * 20])
     for _ in range(100):
-        assert own.is_slow("0") and own.has_time_for("0")
+        assert own.is_slow("0") and has_time_for(own, "0")
         own.note_call(took_s=1.3, waited_s=1.3)
 
 
@@ -54,7 +58,7 @@ def test_every_step_has_time_for_a_slow_device_that_meets_its_deadline():
 def test_a_very_slow_device_has_its_turns_and_holds_its_cluster_for_a_third_of_the_time_at_most(turnaround_s):
     own, waits_s = pace_of([turnaround_s, *[0.1] * 20]), []
     while sum(waits_s) < 1000:
-        waits_s.append(turnaround_s if own.has_time_for("0") else 0.2)
+        waits_s.append(turnaround_s if has_time_for(own, "0") else 0.2)
         own.note_call(took_s=waits_s[-1], waited_s=waits_s[-1])
     held_s = waits_s.count(turnaround_s) * turnaround_s
     assert sum(waits_s) / 4 < held_s < sum(waits_s) / 3
@@ -63,4 +67,4 @@ def test_a_very_slow_device_has_its_turns_and_holds_its_cluster_for_a_third_of_t
 def test_no_time_that_a_cluster_has_earned_buys_a_wait_of_over_half_a_minute():
     own = pace_of([31 / SLACK, *[0.1] * 20])
     own.note_call(took_s=10_000, waited_s=0.1)
-    assert own.patience_s == 30 and not own.has_time_for("0")
+    assert own.patience_s == 30 and not has_time_for(own, "0")

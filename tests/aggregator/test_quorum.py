@@ -8,6 +8,7 @@ from fleettune.aggregator import quorum, stepper
 from fleettune.store.context import running
 from fleettune.store.receipts import Wait
 from tests.support.quorum import Cluster
+from tests.support.simulation.clock import in_simulated_time
 
 
 async def test_a_step_stays_open_until_its_quorum_has_come_and_has_one_pass_of_each():
@@ -33,6 +34,7 @@ async def test_a_step_that_finds_no_company_is_dropped_and_its_legs_are_ended(mo
     assert not cluster.steps and not cluster.schedule.tokens
 
 
+@in_simulated_time
 async def test_a_device_that_is_too_slow_for_a_busy_cluster_is_in_every_step_once_the_others_only_rehearse():
     cluster = Cluster("slow", "ann", "bob", slow=("slow",))
     cluster.assign("slow", quorum=3)
@@ -43,6 +45,7 @@ async def test_a_device_that_is_too_slow_for_a_busy_cluster_is_in_every_step_onc
     assert {*map(tuple, cluster.steps)} == {("ann", "bob", "slow")}
 
 
+@in_simulated_time
 async def test_a_step_waits_for_the_slowest_devices_if_its_quorum_needs_them():
     cluster = Cluster("eve", "ann", "bob", slow=("ann", "bob"))
     for name in "eve", "ann", "bob":
@@ -52,6 +55,7 @@ async def test_a_step_waits_for_the_slowest_devices_if_its_quorum_needs_them():
     assert {*map(tuple, cluster.steps)} == {("ann", "bob", "eve")}
 
 
+@in_simulated_time
 async def test_a_slow_devices_pass_in_one_step_is_no_company_for_the_next():
     cluster = Cluster("eve", "ann", "bob", slow=("ann", "bob"))
     cluster.assign("ann", quorum=2), cluster.assign("bob", quorum=2)
@@ -64,14 +68,14 @@ async def test_a_slow_devices_pass_in_one_step_is_no_company_for_the_next():
     assert ["eve"] not in cluster.steps
 
 
-async def test_a_long_wait_for_the_slowest_devices_is_given_up_once_newcomers_can_make_a_step(monkeypatch):
+@in_simulated_time
+async def test_a_long_wait_for_the_slowest_devices_is_given_up_once_newcomers_can_make_a_step():
     async def stuck_for_the_slowest(step, callees):
-        if step.patience_s > 30 and callees:
+        if step.patience_s > 35 and callees:
             is_stuck.set()
             await asyncio.Future()
         return await gather(step, callees)
 
-    monkeypatch.setattr(stepper, "LONGEST_HOLD_S", 0.01)
     cluster, is_stuck = Cluster("eve", "ann", slow=("eve",)), asyncio.Event()
     gather, cluster.gather = cluster.gather, stuck_for_the_slowest
     cluster.assign("eve")
@@ -82,6 +86,7 @@ async def test_a_long_wait_for_the_slowest_devices_is_given_up_once_newcomers_ca
     assert {*map(tuple, cluster.steps)} == {("ann",)}
 
 
+@in_simulated_time
 async def test_a_device_gains_no_lone_step_by_being_slow(monkeypatch):
     monkeypatch.setattr(quorum, "HOLD_S", 0)
     monkeypatch.setattr(stepper.Stepper, "_longest_pass_s", lambda _: 0.1)

@@ -38,6 +38,14 @@ async def test_a_device_that_misses_its_deadline_is_seen_to_be_slow(bench: Bench
     assert (await step).turnarounds_s.get(leg.ticket.leg, 0) >= 2
 
 
+async def test_a_step_does_not_wait_for_the_gradient_of_a_leg_that_has_ended(bench: Bench):  # noqa: F811
+    owner, leg = bench.owner(), await bench.opened("leaver")
+    step = asyncio.create_task(owner.step([leg], patience_s=120))
+    await bench.call("leaver", calls.FORWARD, forward(leg))
+    await bench.opened("leaver")
+    assert not (await asyncio.wait_for(step, 60)).passes
+
+
 async def test_a_leg_whose_gradients_are_always_late_may_only_close(bench: Bench):  # noqa: F811
     owner, leg, reasons = bench.owner(), await bench.opened("futile"), []
     while Reason.OVER_TICKET not in reasons:

@@ -22,7 +22,7 @@ class Cluster(Script, PlainWorkers):
         PlainWorkers.__init__(self, CONFIG)
         self.silent, self.calls, self.ended = set(silent), 0, set()
         self.stepper = self.new_stepper(self.state)
-        self.stepper.pace.note_turnarounds(OF_A_LARGE_CLUSTER | dict.fromkeys(slow, 100.0))
+        self.stepper.pace.note_turnarounds(OF_A_LARGE_CLUSTER | dict.fromkeys(slow, 25.0))
 
     @property
     def steps(self) -> list[list[str]]:

@@ -45,9 +45,9 @@ class Legs:
     def all(self) -> list[SteppingLeg]:
         return [*self.dismissed, *self.stepping.values()]
 
-    def admit_new(self) -> None:
-        """Takes in the legs that have begun since the last call. The ledger keeps them in order."""
-        legs = self._state.legs
+    def admit_new(self) -> list[Assignment]:
+        """Takes in the legs that have begun since the last call, and returns their assignments."""
+        legs, assignments = self._state.legs, []
         new = [legs[each] for each in itertools.takewhile(lambda number: number > self._latest, reversed(legs))]
         for leg in reversed(new):
             self._latest, device = leg.number, leg.assignment.device
@@ -61,6 +61,8 @@ class Legs:
             admitted = SteppingLeg(leg, leg.stored_steps, leg.stored_examples)
             if self._may_step(admitted):
                 self.stepping[leg.number] = admitted
+                assignments.append(leg.assignment)
+        return assignments
 
     def drop_ended(self, but: Collection[SteppingLeg]) -> None:
         """Leaves out the legs that may step no more. Those in the open step stay until it is taken or dropped."""

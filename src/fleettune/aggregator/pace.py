@@ -1,13 +1,15 @@
-"""Decides how long a cluster's steps wait for its devices. Pure: the caller gives the times.
+"""Decides how long a cluster's steps wait for its devices.
 
 Every gradient moves the weights that made it, so a step waits for each pass that it takes. It always has time for a
 pass that meets the devices' deadline. Longer waits are paid for from a budget, so that no device holds up a cluster.
+Beyond that, a cluster may wait for as long as its quicker devices have made no step.
 """
 
+import time
 from collections.abc import Collection
 
 from fleettune.wire.deadlines import DEADLINE_S
-from fleettune.wire.steps import FEW_ONE_IN, LEAST_PATIENCE_S, SLACK
+from fleettune.wire.steps import FEW_ONE_IN, LEAST_PATIENCE_S, MOST_PATIENCE_S, SLACK
 
 LEAST_TURNAROUND_S = 0.1
 """Devices that are all quicker than this are not told apart."""
@@ -40,7 +42,9 @@ class Pace:
         self.turnarounds_s: dict[str, float] = {}
         """Each device's recent time from a prediction to its gradient."""
         self._usual_s, self._earned_s = LEAST_TURNAROUND_S, 0.0
-        self._news = 0
+        self._news, self._busy_at = 0, time.monotonic()
+        self._kept_out: list[str] = []
+        """The devices whose passes wait for the budget, the earliest first."""
 
     @property
     def quick_s(self) -> float:
@@ -49,8 +53,10 @@ class Pace:
 
     @property
     def patience_s(self) -> float:
-        """The longest that the next step may wait for a gradient."""
-        return max(self._free_wait_s, self._earned_s)
+        """The longest that the next step may wait for a gradient. The budget is saved up for the earliest to wait."""
+        needed_s = SLACK * self.turnaround_s(self._kept_out[0]) if self._kept_out else 0.0
+        budget_s = self._earned_s if self._earned_s >= needed_s else 0.0
+        return max(self._free_wait_s, budget_s, min(time.monotonic() - self._busy_at, MOST_PATIENCE_S))
 
     @property
     def window_s(self) -> float:
@@ -63,8 +69,18 @@ class Pace:
     def is_slow(self, device: str) -> bool:
         return self.turnaround_s(device) > self.quick_s
 
-    def has_time_for(self, device: str) -> bool:
-        return SLACK * self.turnaround_s(device) <= self.patience_s
+    def fits_every_step(self, device: str) -> bool:
+        return SLACK * self.turnaround_s(device) <= self._free_wait_s
+
+    def note_busy(self) -> None:
+        """Devices that fit every step have made one by themselves, or one of them has come with new work."""
+        self._busy_at = time.monotonic()
+
+    def note_kept_out(self, devices: Collection[str]) -> None:
+        """These have passes for which the last call had too little patience."""
+        affordable = {each for each in devices if SLACK * self.turnaround_s(each) <= LONGEST_HOLD_S}
+        earlier = [each for each in self._kept_out if each in affordable]
+        self._kept_out = earlier + sorted(affordable.difference(earlier))
 
     def note_turnarounds(self, turnarounds_s: dict[str, float]) -> None:
         """The devices are sorted again only after news of an eighth of them, which spares a vast cluster the time."""

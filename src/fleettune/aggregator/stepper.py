@@ -11,7 +11,6 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Mapping
 from contextlib import suppress
-from itertools import islice
 from typing import NamedTuple, NoReturn
 
 import numpy as np
@@ -35,8 +34,6 @@ from fleettune.wire.steps import MOST_PATIENCE_S, SLACK, Callee, LegProgress, Ou
 
 IDLE_S = 0.05
 ROLL_CALL_S = 3.0
-CROWD = 1000
-"""So many legs are never all rehearsal, and are company enough for one another."""
 
 
 class Snapshot(NamedTuple):
@@ -185,7 +182,7 @@ class Stepper:
     async def _gather(self) -> bool:
         """Calls the workers once, for the legs that have no pass in the open step. Returns whether it has grown."""
         started, in_step = time.monotonic(), self._open.legs
-        self.legs.admit_new()
+        self._admit_new_legs()
         self.legs.drop_ended(but=in_step)
         legs = {number: each for number, each in self.legs.stepping.items() if each not in in_step}
         for each in legs.values():
@@ -222,29 +219,26 @@ class Stepper:
         heading, pace = self.holders.heading(size.turns), self.pace
         if not self._open.passes:
             self._open.sum = heading["number"]
-        patience_s = MOST_PATIENCE_S if self._needs_the_slowest() else pace.patience_s
         return Step(
             **heading,
             sum=self._open.sum,
             window_s=pace.window_s,
-            patience_s=patience_s,
+            patience_s=pace.patience_s,
             quick_s=pace.quick_s,
             turns=size.turns,
         )
 
-    def _needs_the_slowest(self) -> bool:
-        """Whether no step could be made of the legs for which the cluster has time."""
-        assignments = (each.assignment for each in self.legs.stepping.values())
-        in_time = [*islice((each for each in assignments if self.pace.has_time_for(each.device)), CROWD)]
-        return len(in_time) < CROWD and not quorum.is_mixed(in_time)
+    def _admit_new_legs(self) -> None:
+        if any(self.pace.fits_every_step(each.device) for each in self.legs.admit_new() if not each.is_rehearsal):
+            self.pace.note_busy()
 
     async def _call(self, step: Step, callees: list[Callee]) -> Outcome:
-        """A call that waits long for the slowest legs is given up, with its step, once others could make a step."""
+        """A call that waits long for the slowest legs is given up, with its step, if a quicker leg has begun."""
         call = asyncio.ensure_future(self._workers.tree.gather(step, callees))
         try:
             while not (await asyncio.wait([call], timeout=LONGEST_HOLD_S))[0]:
-                self.legs.admit_new()
-                if step.patience_s == MOST_PATIENCE_S and not self._needs_the_slowest():
+                self._admit_new_legs()
+                if step.patience_s > max(self.pace.patience_s, LONGEST_HOLD_S):
                     self._open.drop()
                     return Outcome(waited_s=LONGEST_HOLD_S)
             return combined(call.result())
@@ -255,7 +249,10 @@ class Stepper:
         for number in {*total.absent} - {counted.leg for counted in total.passes}:
             if legs[number].counted:  # so it has ended, and costs no more steps anything while its update waits
                 self.legs.stepping.pop(number, None)
-        self.pace.note_turnarounds({legs[number].assignment.device: s for number, s in total.turnarounds_s.items()})
+        turnarounds_s = {legs[number].assignment.device: s for number, s in total.turnarounds_s.items()}
+        served = {legs[counted.leg].assignment.device for counted in total.passes}
+        self.pace.note_turnarounds(turnarounds_s)
+        self.pace.note_kept_out({device for device, s in turnarounds_s.items() if not step.admits(s)} - served)
         for counted in total.passes:
             taken = TakenPass(legs[counted.leg], counted, turn=step.number + counted.turn)
             taken.leg.counted += 1
@@ -291,6 +288,8 @@ class Stepper:
                 except BaseException:  # it may have been taken in part, so no snapshot may follow
                     self.is_lost = True
                     raise
+        if quorum.is_mixed([each for each in step.assignments if self.pace.fits_every_step(each.device)]):
+            self.pace.note_busy()
         self._example_tokens = step.example_tokens or self._example_tokens
         self._open = OpenStep()
         self._stepped.set()
@@ -299,7 +298,7 @@ class Stepper:
         """Keeps legs alive while their step is long in ending: on any worker, for its quorum or in the optimizer."""
         while True:
             await asyncio.sleep(ROLL_CALL_S)
-            self.legs.admit_new()
+            self._admit_new_legs()
             await self._call_roll(self.legs.take_stored_dismissed(), is_last=True)
             since = time.monotonic() - ROLL_CALL_S
             await self._call_roll(each for each in self.legs.all() if each.called_at < since)

@@ -56,7 +56,7 @@ class Intake:
                 self._further.append(slot)
             else:
                 self._unfinished.discard(slot)
-        elif not self._step.admits(turnaround_s):
+        elif not slot.may_be_in_time(self._step):
             self.kept_out.add(slot)
         elif not self._step.is_slow(turnaround_s):
             self._first.append(slot)

@@ -31,6 +31,9 @@ FIRST_PASS_S = 4.0
 """How long a place in the queue is kept for a leg's first pass. A later one is served all the same."""
 MOST_TRIES = 16
 """The most times in a row that steps take a leg's pass and get no gradient for it. A real device gives up sooner."""
+RETIME_S = 60.0
+"""A pass that steps have kept out for so long is tried all the same, since only a pass can show that a link has
+recovered. The wait doubles with each try after the second."""
 _IS_OVER = "the round has closed or the leg has no company, so it may only close"
 
 
@@ -113,6 +116,12 @@ class Slot:
     def is_slow(self) -> bool:
         """By the measure of the latest step to name it."""
         return self.turnaround_s > self._quick_s
+
+    def may_be_in_time(self, step: Step) -> bool:
+        """Whether the step is to take its waiting pass, as far as its turnarounds go."""
+        if any(map(step.admits, (self.turnaround_s, *[*self.turnarounds_s][-1:]))):
+            return True
+        return time.monotonic() - self.moved_at > RETIME_S * 2 ** max(self._tries - 2, 0)
 
     @property
     def receipt(self) -> pb.Receipt:
@@ -316,7 +325,9 @@ class Slot:
         return self.is_unlisted(now) or (is_wanted and not self.working and now > self.moved_at + patience_s)
 
     def end(self) -> None:
-        """Answers the calls that are waiting for a step."""
+        """Answers the calls that are waiting for a step. No step waits for its gradient any more."""
+        if self._in_flight and not self._in_flight.gradient.done():
+            self._in_flight.gradient.set_result(None)
         self._refuse_waiting(Reason.NO_SLOT, "this leg has ended")
         self._listed_until = 0.0
         self._listed.set()

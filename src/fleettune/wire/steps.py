@@ -134,7 +134,7 @@ class Step(Order, kw_only=True):
     sum: int = 0
     """Names the sum that the passes join. One with a higher number begins from nothing."""
     window_s: float = 0.0
-    """How long a split server takes forward passes."""
+    """How long a split server waits for passes that have yet to come."""
     patience_s: float = 0.0
     """The longest that it waits for any gradient."""
     quick_s: float = math.inf
