@@ -36,7 +36,9 @@ At 1B a slow scanner's pass of 16 examples needed 18 s to turn around, by its by
 | Before, one task | 55.5% | 73% | 191,000 | 1,280 | 7% | 16 |
 | Fitted passes and one lane, with the old prediction (`64c55880`) | 74.3% | 30% | 102,000 | 490 | 4% | 244 |
 | ... and the short prediction, and engines that pull (`9cba6acb`) | **93.2%** | 1% | 110,000 | 620 | 0.8% | 606 |
+| The same, with no pass cut | 88.9% | 7% | 213,000 | 1,280 | 2% | 128 |
 
+So fitting by itself gains four points, halves the steps, and lets slow devices train five times as much: without it, three in four of their passes were late.
 The third row's run was repeated beside other work on its cores, and gave 63%.
 
 The benchmark of `fa7c72aa` ran on release 0.3.0 with [a few lines changed](../benchmarks/results/fitted-passes/replaying-on-0.3.0.diff). The earlier study had 70% measured, and 56% simulated for one task.
