@@ -1,5 +1,7 @@
 # How tensors travel
 
+The mean row in 12 bits, which this entry chose, has since given way to [sixteen tokens](sixteen-tokens.md).
+
 `benchmarks/step_codecs.py` trains the small model on one task for about 120 steps, then compares each codec's gradient
 with the exact one on eight new batches. Cosines are for the device's factors at cut 1; the server's, and cut 3, are
 within 0.03. Bytes are for the chat task, both ways together. Time is both ends', on a busy machine, against about

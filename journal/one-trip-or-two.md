@@ -43,7 +43,7 @@ The price is steps 2.5 times as large as one trip's. A pilot on cores gains only
 | The 32 likeliest tokens | 160 | 0.97 | 0.029 |
 | **The 8 likeliest, and 8 drawn** | **64** | **0.003** | **−0.002** |
 
-The drawn tokens share the rest's mass, which keeps the gradient unbiased. The server must never fill in the rest itself, or the reply would tend to a label's bare row.
+[As it was built](sixteen-tokens.md), it costs the same. The drawn tokens share the rest's mass, which keeps the gradient unbiased. The server must never fill in the rest itself, or the reply would tend to a label's bare row.
 
 ## What else was measured, and lost
 

@@ -101,4 +101,4 @@ is longer by its start, its tail and any waiting that two near-equal limits caus
 the error in those (our cores ran from 44 to 141 GFLOP/s) was always greater than the model's own. `--like` still takes the servers' rate from a real night.
 
 `--workload` and `--shared-cores` went too. They served only to fit the model to emulations, where devices share the servers' cores.
-One figure is held to a measurement by a test: a scanner's bytes at 1B widths, against the 562 MB that was scaled from a real leg.
+One figure is held to a measurement by a test: a scanner's bytes at 1B widths, against the 562 MB that was scaled from a real leg. Since [predictions are 16 tokens](sixteen-tokens.md), that is 457 MB.

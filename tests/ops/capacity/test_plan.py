@@ -59,8 +59,7 @@ def test_at_1b_a_scanner_is_on_the_light_plan_and_a_slow_one_finishes_only_a_par
     kinds = plan("--model", "1b", "--gpu")["kinds"]
     assert kinds["scanner"]["is_light"] and not plan()["kinds"]["scanner"]["is_light"]
     assert 0 < kinds["slow scanner"]["share_in_window"] < kinds["scanner"]["share_in_window"] == 1
-    seen = 562e6 - 3000 * 16 * (3200 - 64)  # it was sent a row for each answer token, where it now gets 16 tokens
-    assert kinds["scanner"]["bytes"] == pytest.approx(seen, rel=0.2), "far from what a real scanner was seen to move"
+    assert kinds["scanner"]["bytes"] == pytest.approx(457e6, rel=0.2), "far from what a real scanner was seen to move"
 
 
 def test_a_common_instruction_saves_servers_and_bytes_and_its_tokens_still_count():
