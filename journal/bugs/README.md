@@ -807,10 +807,14 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2140 | [A depot's device with no name of its own trains its files again](2140-a-depots-device-with-no-name-trains-its-files-again.md) | mended |
 | 2150 | [Lines that differ only in their feedback are taken for equal](2150-lines-that-differ-only-in-feedback-are-equal.md) | mended |
 | 2170 | [Slow devices' own labels are learnt poorly in a large cluster](2170-slow-devices-own-labels-are-learnt-poorly.md) | mended |
+| 2210 | [A step waited for the gradient of a leg that had ended](2210-a-step-waited-for-a-leg-that-had-ended.md) | mended |
 | 2260 | [A copy that was read beside a longer one was trained twice](2260-a-copy-beside-a-longer-one-was-trained-twice.md) | mended |
 | 2171 | [One early caller fixed a first night's allowance](2171-one-early-caller-fixed-the-allowance.md) | mended, with a limit |
 | 2172 | [The emulator waited three minutes for slow devices' downloads](2172-the-emulator-waited-for-slow-downloads.md) | mended |
 | 2200 | [A parted clone trained again the lines that it shared with its original](2200-a-parted-clone-trained-shared-lines-again.md) | mended |
 | 2270 | [llama.cpp wrote nonsense where a model's activations overflow float16](2270-llama-cpp-wrote-nonsense-where-activations-overflow.md) | mended |
 | 2271 | [The lab's judge left out Gemma 2's cap on logits](2271-the-labs-judge-left-out-gemma-2s-cap.md) | mended |
+| 2300 | [A very slow device starved beside silent legs](2300-a-very-slow-device-starved-beside-silent-legs.md) | mended |
+| 2301 | [A device whose link had stalled was never timed again](2301-a-device-whose-link-stalled-was-never-timed-again.md) | mended |
+| 2302 | [The least slow device spent the whole budget](2302-the-least-slow-device-spent-the-whole-budget.md) | mended |
 | 2303 | [A replay was counted short, and the audit called that a breach](2303-a-replay-was-counted-short.md) | mended |

@@ -450,7 +450,7 @@ class LegSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
     pull: float = 0.0
     """Its examples times its weight."""
     is_slow: bool = False
-    """Whether it steps on a slower lane than the cluster's usual device."""
+    """Whether its gradients take far longer than those of the cluster's usual device."""
     tokens: int = 0
     answer_tokens: int = 0
     is_rehearsal: bool = False
@@ -471,7 +471,7 @@ class Lead(msgspec.Struct, frozen=True, array_like=True):
 
 
 class SlowStep(msgspec.Struct, frozen=True, array_like=True):
-    """The one step of a slow lane's replica, which was a copy of the cluster's."""
+    """A step that slow devices took on a copy of the replica. Only releases before 0.4.0 stored any."""
 
     step: int
     began_after: int
@@ -491,7 +491,7 @@ class ReplicaUpdate(msgspec.Struct, frozen=True, array_like=True):
     lead: Lead | None = None
     slow_steps: list[SlowStep] = []
     turns: list[list[int]] = []
-    """For each step in order, the calls of its workers that gave it passes. Legs and slow steps name those calls."""
+    """For each step in order, the turns in which it took passes. Legs name those turns."""
     tallies: list[tuple[int, int, int, int]] = []
     """The engines' own account of these steps, as in `wire.steps.Tally`. Layers that agree share one."""
     idle_turns: list[int] = []
