@@ -117,6 +117,10 @@ TINY = {
     "speed.busy_servers": Tiny(
         "{inputs}/workload --split-servers=1", "FLEETTUNE = Path(sys.executable).with_name('fleettune')"
     ),
+    "speed.delta_net": Tiny(
+        "--length=8 --chunk=4 --heads=16 --turns=1",
+        "POSITIONS = 8; SHAPES['qwen3.5-0.8b'] |= {'hidden_size': 64, 'intermediate_size': 64, 'vocab_size': 999}",
+    ),
     "speed.evaluation_set": Tiny(
         "{out} {model} {inputs}/pairs.jsonl {inputs}/pairs.jsonl --split=1 --nights=1 --examples=12"
     ),

@@ -15,7 +15,7 @@ from fleettune.ledger.panel import PANEL_SIZE, is_drawn, may_be_asked
 from fleettune.ledger.review import Review
 from fleettune.ledger.scores import Score, Scores
 from fleettune.ledger.state import RuleTally
-from fleettune.model.base import SMALL_MODEL
+from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.votes import Rise, rise, tally
 from fleettune.ops.operator.versions import in_words
 from fleettune.ops.transcript import lines
@@ -475,7 +475,7 @@ def test_an_evaluation_set_with_no_usable_example_releases_nothing(fleet, work, 
     fleet.work(work, held=held)
     fleet.c1.evaluation_set = "set"
     blobs = Mock(get=AsyncMock(return_value=b'[{"prompt": "Wet?", "completion": "%s"}]' % (b"very " * 99)))
-    context = Mock(store=Mock(blobs=blobs), base=Mock(folder=SMALL_MODEL), token_limit=8)
+    context = Mock(store=Mock(blobs=blobs), base=BaseModel(SMALL_MODEL), token_limit=8)
     of_set = fleet.run(EvaluationSets(context, fleet.state, None, ()).judge("c1"))
     [device.vote() for device in fleet.devices.values() if held]
     review = fleet.review(by_set=of_set, is_gated=bool(held))
