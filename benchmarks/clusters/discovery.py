@@ -95,8 +95,10 @@ def shares_of(trained: Counter[tuple[str, str]], examples: int) -> Shares:
     return Shares(*(100 * count / examples for count in counts))
 
 
-def play(names: tuple[str, ...], skew: str, data: Path, folder: Path, seed: int) -> Shares:
-    night = Fleet(model=model_in(folder)).night(first_day(names, skew, seed, data))
+def play(names: tuple[str, ...], skew: str, data: Path, folder: Path, is_half_late: bool, seed: int) -> Shares:
+    days = first_day(names, skew, seed, data)
+    waves = (len(days) // 2, len(days) // 6, len(days) // 6) if is_half_late else ()
+    night = Fleet(model=model_in(folder)).night(days, waves)
     return shares_of(night.trained, night.trained.total() + sum(map(len, night.unplaced.values())))
 
 
@@ -104,14 +106,16 @@ def play(names: tuple[str, ...], skew: str, data: Path, folder: Path, seed: int)
 @click.option("--data", type=Path, required=True, help="The folder that public.py describes.")
 @click.option("--model", default=SMALL_MODEL, type=Path)
 @click.option("--only", default="", help="Only the fleets whose names match this pattern.")
+@click.option("--half-late", is_flag=True, help="Half of the fleet misses the census, and comes in three waves.")
 @click.option("--seeds", default=4, show_default=True)
 @click.option("--first-seed", default=0, show_default=True)
 @click.option("--cores", default=4, show_default=True)
-def main(data: Path, model: Path, only: str, seeds: int, first_seed: int, cores: int) -> None:
+def main(data: Path, model: Path, only: str, half_late: bool, seeds: int, first_seed: int, cores: int) -> None:
     click.echo(f"| tasks, skew | right, % | in the worst fleet | waiting | mixed | cut | at 98% |\n{'| --- ' * 7}|")
     with Pool(cores) as pool:
         for tasks, skew in ((tasks, skew) for tasks in TASKS for skew in SKEWS if re.search(only, f"{tasks}, {skew}")):
-            played = pool.map(partial(play, TASKS[tasks], skew, data, model), range(first_seed, first_seed + seeds), 1)
+            night = partial(play, TASKS[tasks], skew, data, model, half_late)
+            played = pool.map(night, range(first_seed, first_seed + seeds), 1)
             right, *others = zip(*played, strict=True)
             cells = [f"{each:.1f}" for each in (fmean(right), min(right))] + [f"{fmean(each):.2f}" for each in others]
             click.echo(f"| {tasks}, {skew} | {' | '.join(cells)} | {sum(each >= 98 for each in right)} of {seeds} |")

@@ -66,6 +66,12 @@ def test_a_sorted_file_of_declared_labels_trains_with_each_labels_task():
     assert {("bank", "c1"), ("home", "c2")} <= homes <= {("bank", "c1"), ("home", "c2"), ("bank", ""), ("home", "")}
 
 
+@pytest.mark.parametrize(("task", "cluster"), [("bank", "c1"), ("home", "c2"), ("trip", "c3")])
+def test_a_few_examples_vote_for_the_task_that_has_their_labels(task, cluster):
+    fleet = declaring(*LIKE_LABELS, examples=300)
+    assert {name for seed in range(10) for name in clusters_of(fleet, labelled(task, 8, Random(seed)))} == {cluster}
+
+
 def test_a_cluster_takes_the_labels_of_a_task_that_is_retired_into_it():
     fleet, day = declaring("bank", "home"), labelled("home", 120, Random(4))
     fleet.write(records.Retire("c2", "they are one task", "c1"))

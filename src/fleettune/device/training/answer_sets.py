@@ -28,6 +28,15 @@ def verdicts(labels_E: np.ndarray, answer_sets: Iterable[pb.AnswerSet]) -> dict[
     return {cluster: True in each for cluster, each in found.items() if True in each or None not in each}
 
 
+def owners(labels_E: np.ndarray, answer_sets: Iterable[pb.AnswerSet]) -> list[str]:
+    """Returns for each answer the only cluster that has it, or "" if none or several do."""
+    clusters = [set[str]() for _ in labels_E]
+    for declared in answer_sets:
+        for row in np.flatnonzero(np.isin(labels_E.astype(HASH), np.frombuffer(declared.hashes, HASH))):
+            clusters[row].add(declared.cluster)
+    return [each.pop() if len(each) == 1 else "" for each in clusters]
+
+
 def coverage(counts_L: np.ndarray) -> float:
     """Returns the share of the examples whose answer another has too. So many of their like would give one of those."""
     return float(counts_L[counts_L > 1].sum() / max(1, counts_L.sum()))

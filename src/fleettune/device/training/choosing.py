@@ -55,7 +55,7 @@ class Choice(NamedTuple):
     odds: float = 0.0
     """The evidence for the likeliest."""
     gives_its_answers: bool | None = None
-    """Whether it gives the answers of the nearest, if that is a declared labelling task."""
+    """Whether it gives the answers of the nearest, if that is known."""
 
 
 def nearest_cluster(likeness: Likeness, centres: pb.Centres, among: Sequence[str] = ()) -> str:
@@ -195,26 +195,22 @@ class Chooser:
         return bool(choice.gives_its_answers) or (has_many and choice.odds >= AT_HOME)
 
     def _in_its_stretch(self, run: Run, alone: Choice, centres: pb.Centres) -> Choice:
-        """A part of a sorted stretch that is nowhere at home goes with the whole, if its form is also nearest there.
-
-        One that is surely no cluster's even when each answer counts once may be of a new task, and still waits.
-        """
+        """A part of a sorted stretch that is in doubt goes with the whole, if its form is also nearest there."""
         if run not in self._stretches or alone.odds >= AT_HOME or alone.gives_its_answers is False:
             return alone
-        if (whole := self._choice(self._stretches[run], centres)).odds <= max(0, alone.odds):
+        whole = self._choice(self._stretches[run], centres)
+        if whole.odds <= max(0, alone.odds):
             return alone
-        if alone.is_surely_stray:
-            rows_L = self._answers(run.start, run.stop)[: wire.MOST_EXAMPLES]
-            own = [
-                centre
-                for centre, name in zip(centres.centres, centres.clusters, strict=True)
-                if name == whole.candidates[0]
-            ]
-            once_C = evidence(self._forms_EF[rows_L], self._labels_E[rows_L], wire.decode_centres(own), wire.blurs(own))
-            if wire.pooled(once_C) <= -wire.SURE:
-                return alone
+        if alone.is_surely_stray and self._odds_by_distinct_answers(run, centres, whole.candidates[0]) <= -wire.SURE:
+            return alone  # it may be of a new task
         mean_1F = self._forms_EF[run.start : run.stop].mean(axis=0, dtype=np.float32, keepdims=True)
         return Choice(whole.candidates, tied=whole.tied) if _nearest(mean_1F, centres)[0] in whole.tied else alone
+
+    def _odds_by_distinct_answers(self, run: Run, centres: pb.Centres, cluster: str) -> float:
+        rows_L = self._answers(run.start, run.stop)[: wire.MOST_EXAMPLES]
+        own = [centre for centre, name in zip(centres.centres, centres.clusters, strict=True) if name == cluster]
+        odds_C = evidence(self._forms_EF[rows_L], self._labels_E[rows_L], wire.decode_centres(own), wire.blurs(own))
+        return float(wire.pooled(odds_C))
 
     def _choose(self, run: Run, centres: pb.Centres) -> Choice:
         if run.task in centres.labels:
@@ -225,60 +221,71 @@ class Chooser:
             return Choice([self._elected(centres)], is_stray=not any(centres.clusters))
         if not centres.centres:
             return Choice(is_stray=True)
-        # The examples beside a change may be of the other task.
-        edge, count = min(SHORTEST, (run.stop - run.start) // 4), run.stop - run.start
-        start, stop = run.start + edge * (run.start > 0), run.stop - edge * (run.stop < len(self._examples))
+        start, stop = self._middle_of(run)
         names_C, centres_CD = np.array(centres.clusters), wire.decode_centres(centres.centres)
         blurs_C = wire.blurs(centres.centres)
         evidence_C = self._evidence(start, stop, centres_CD, blurs_C)
-        rows = slice(start, stop, 1 + (stop - start) // wire.MOST_EXAMPLES)
-        sample = self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C
-        said_C = evidence_C
-        if centres.is_check:  # answers that quote their prompts are a depot's own, so none need be shared
-            said_C = check_odds(evidence_C, 0 if self._are_quotes(start, stop) else shared_answers(*sample))
-        said = pb.Sighting(nearest=int(said_C.argmax()), examples=count, evidence=wire.encode_evidence(said_C))
-        has_several_answers = np.ptp(self._labels_E[start:stop])
-        sighting = said if count >= wire.TELLING and has_several_answers else None
+        sighting = self._sighting(run, centres, evidence_C)
         if not any(centres.clusters):
             return Choice(sighting=sighting, is_stray=True)
-        names = [*dict.fromkeys(str(names_C[index]) for index in np.argsort(-evidence_C) if names_C[index])]
-        odds = {name: float(wire.pooled(evidence_C[names_C == name])) for name in names}
-        most = max(odds.values())
-        likely = [name for name in names if odds[name] >= most - DOUBT]
-        misfits_C, gives = self._fits(start, stop, centres)
-        lacking = [name for name in gives if not gives[name]]
-
-        def fittest(among: list[str]) -> tuple[str, list[str]]:
-            tied = _fitting_best(among, names_C, centres_CD, misfits_C)
-            return nearest_cluster(self._likeness(run, range(*run[:2])), centres, tied) if tied[1:] else tied[0], tied
-
-        best, tied = fittest(likely)
-        sharing = [name for name in gives if gives[name] and odds[name] > -wire.SURE]
-        if best in lacking and sharing:
-            likely, most = sharing, max(odds[name] for name in sharing)
-            best, tied = fittest(sharing)
-        likely, tied = ([name for name in each if name == best or name not in lacking] for each in (likely, tied))
+        choice = self._among_clusters(run, centres, evidence_C)
+        best = choice.candidates[0]
         is_whole_task = best in centres.checked or not blurs_C[names_C == best].all()
-        is_stray = bool(sighting) and most < (-AT_HOME if is_whole_task else AT_HOME)
-        is_sure = is_stray and most <= -wire.SURE
+        is_stray = bool(sighting) and choice.odds < (-AT_HOME if is_whole_task else AT_HOME)
+        is_sure = is_stray and choice.odds <= -wire.SURE
         if is_sure:
             mean_D = self._sketcher.mean(self._examples.some(start, min(stop, start + PIECE)))
             is_sure = not may_have_own_labels(mean_D, centres_CD[names_C != ""], evidence_C[names_C != ""])
-        is_tied = len({*tied} & {*centres.checked} - {*centres.released}) > 1  # until losses can decide
-        return Choice(
-            candidates=[*dict.fromkeys([best, *likely])][:MOST_CANDIDATES],
-            sighting=sighting,
-            is_stray=is_stray,
-            is_surely_stray=is_sure or is_tied or best in lacking,
-            tied=tied,
-            odds=most,
-            gives_its_answers=gives.get(best),
-        )
+        is_tied = len({*choice.tied} & {*centres.checked} - {*centres.released}) > 1  # until losses can decide
+        waits = is_sure or is_tied or choice.gives_its_answers is False
+        return choice._replace(sighting=sighting, is_stray=is_stray, is_surely_stray=waits)
+
+    def _middle_of(self, run: Run) -> tuple[int, int]:
+        """Its rows, less those beside a change, which may be of the other task."""
+        edge = min(SHORTEST, (run.stop - run.start) // 4)
+        start = run.start + edge if run.start > 0 else run.start
+        return start, run.stop - edge if run.stop < len(self._examples) else run.stop
+
+    def _sample(self, start: int, stop: int) -> tuple[np.ndarray, np.ndarray]:
+        """The forms and the answers' hashes of these rows, or of an even spread of them."""
+        rows = slice(start, stop, 1 + (stop - start) // wire.MOST_EXAMPLES)
+        return self._forms_EF[rows], self._labels_E[rows]
+
+    def _sighting(self, run: Run, centres: pb.Centres, evidence_C: np.ndarray) -> pb.Sighting | None:
+        """What a census is told of the centres. None for a run that is too short, or has only one answer."""
+        count, (start, stop) = run.stop - run.start, self._middle_of(run)
+        if count < wire.TELLING or not np.ptp(self._labels_E[start:stop]):
+            return None
+        if centres.is_check:  # answers that quote their prompts are a depot's own, so none need be shared
+            weighed = *self._sample(start, stop), wire.decode_centres(centres.centres), wire.blurs(centres.centres)
+            evidence_C = check_odds(evidence_C, 0 if self._are_quotes(start, stop) else shared_answers(*weighed))
+        return pb.Sighting(nearest=int(evidence_C.argmax()), examples=count, evidence=wire.encode_evidence(evidence_C))
+
+    def _among_clusters(self, run: Run, centres: pb.Centres, evidence_C: np.ndarray) -> Choice:
+        """The likely cluster that fits best. If the run lacks that one's answers, then one whose labels it gives."""
+        names_C, centres_CD = np.array(centres.clusters), wire.decode_centres(centres.centres)
+        names = [*dict.fromkeys(str(names_C[index]) for index in np.argsort(-evidence_C) if names_C[index])]
+        odds = {name: float(wire.pooled(evidence_C[names_C == name])) for name in names}
+        misfits_C, gives = self._fits(*self._middle_of(run), centres)
+
+        def among(likely: list[str]) -> Choice:
+            tied = _fitting_best(likely, names_C, centres_CD, misfits_C)
+            best = nearest_cluster(self._likeness(run, range(*run[:2])), centres, tied) if tied[1:] else tied[0]
+            rivals = [name for name in likely if name != best and gives.get(name, True)]
+            return Choice(
+                candidates=[best, *rivals][:MOST_CANDIDATES],
+                tied=[name for name in tied if name in (best, *rivals)],
+                odds=max(odds[name] for name in likely),
+                gives_its_answers=gives.get(best),
+            )
+
+        choice = among([name for name in names if odds[name] >= max(odds.values()) - DOUBT])
+        sharing = [name for name in names if gives.get(name) and odds[name] > -wire.SURE]
+        return among(sharing) if choice.gives_its_answers is False and sharing else choice
 
     def _fits(self, start: int, stop: int, centres: pb.Centres) -> tuple[np.ndarray, dict[str, bool]]:
         """Each cluster's centre's misfit, and whether these rows give a cluster's answers, wherever that is known."""
-        rows = slice(start, stop, 1 + (stop - start) // wire.MOST_EXAMPLES)
-        sample, names_C = (self._forms_EF[rows], self._labels_E[rows]), np.array(centres.clusters)
+        sample, names_C = self._sample(start, stop), np.array(centres.clusters)
         owned = [centre for centre, name in zip(centres.centres, names_C, strict=True) if name]
         misfits_C = np.full(len(names_C), np.inf)
         misfits_C[names_C != ""] = misfits(*sample, wire.decode_centres(owned), wire.blurs(owned))
@@ -328,7 +335,8 @@ class Chooser:
         )
 
     def _votes(self, examples: Sequence[Tokens], centres: pb.Centres) -> list[str]:
-        """For each example alone, the cluster under whose release its loss is least, or the nearest if that has none.
+        """For each example alone, the only cluster that has its label, or else the one under whose release its loss is
+        least, or the nearest if that has none.
 
         Every release is measured, since a list of candidates would tell of the examples.
         """
@@ -336,8 +344,9 @@ class Chooser:
         votes, released = _nearest(means_ED, centres), sorted(centres.released)
         if self._losses and released[1:] and (losses := self._losses(released, examples)):
             best_E = np.nan_to_num([losses[name] for name in released], nan=np.inf).argmin(axis=0)
-            return [released[best] if vote in released else vote for vote, best in zip(votes, best_E, strict=True)]
-        return votes
+            votes = [released[best] if vote in released else vote for vote, best in zip(votes, best_E, strict=True)]
+        owners = answer_sets.owners(labels_of(examples), centres.answer_sets)
+        return [owner or vote for owner, vote in zip(owners, votes, strict=True)]
 
     def _clusters_in(self, run: Run, centres: pb.Centres) -> list[str]:
         """The best cluster for each of its examples."""
