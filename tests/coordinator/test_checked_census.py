@@ -51,6 +51,17 @@ def test_a_labelling_task_that_turns_up_after_the_census_waits_until_it_is_decla
     assert fleet.night(days).trained == night.trained | {("trip", "c3"): 720}
 
 
+def test_a_cluster_that_a_later_census_founds_does_not_take_in_a_like_task():
+    fleet, dice = Fleet(discovers=None), Random(9)
+    fleet.night({f"van{row}": day_of("chat", 60, row) for row in range(FEWEST_TO_DISCOVER)})
+    assert fleet.night({f"bank{row}": labelled("bank", 200, dice) for row in range(12)}).trained == {
+        ("bank", "c2"): 2400
+    }
+    days = {f"{task}{row}": labelled(task, 120, dice) for task in ("bank", "trip") for row in range(12, 18)}
+    night = fleet.night(days)
+    assert night.trained["bank", "c2"] == 720 and not night.trained["trip", "c2"]
+
+
 def test_a_checked_clusters_groups_are_stored_with_more_noise_and_handed_out_without():
     fleet, cache, own = Fleet(), CentreCache(), first_night(TASKS, 0.0)[0].state.clusters["c1"]
     record = records.Regroup(0, {}, [records.NewCluster(own.centres[0], None, groups=own.groups)], "")

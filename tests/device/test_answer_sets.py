@@ -7,6 +7,7 @@ import pytest
 
 from fleettune.coordinator.clusters.clustering import centres_message
 from fleettune.device.examples.encoding import Examples
+from fleettune.device.training import voting
 from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ops.operator import task_samples
@@ -89,6 +90,16 @@ def test_short_free_answers_with_a_stock_one_train_with_their_task():
     assert clusters_of(fleet, numbers(200, Random(6))) == {"c1"}
 
 
+def test_undeclared_labels_do_not_train_with_a_task_whose_answers_are_copied_from_their_prompts():
+    def asked(count: int, is_copied: bool, dice: Random) -> Day:
+        phrases = [[f"{dice.choice(words)} {dice.randrange(1000)}" for _ in range(2)] for _ in range(count)]
+        return [("", (f"Which of this is it: {own}?", own if is_copied else other)) for own, other in phrases]
+
+    words = [label.split()[0] for label in LIKE_LABELS["bank"]]
+    declare(fleet := Fleet(discovers=None), "copy", asked(20, True, Random(0)))
+    assert [clusters_of(fleet, asked(120, is_copied, Random(1))) for is_copied in (True, False)] == [{"c1"}, {""}]
+
+
 def sample_of(day: Day, are_labels: bool | None = None) -> Sample:
     return Sample.of(Examples.of(pairs_of(day), ENCODER), SKETCHER, ENCODER, are_labels)
 
@@ -98,20 +109,20 @@ def sample_of(day: Day, are_labels: bool | None = None) -> Sample:
 )
 def test_only_answers_that_look_like_labels_are_stored_unless_the_operator_says_otherwise(task, are_labels):
     day = day_of(task, 20)
-    assert [bool(sample_of(day, word).answer_set) for word in (None, True, False)] == [are_labels, True, False]
+    assert [bool(sample_of(day, word).answer_set.hashes) for word in (None, True, False)] == [are_labels, True, False]
 
 
 def test_labels_that_every_prompt_lists_are_stored_and_words_copied_from_one_prompt_are_not():
     words = [each.split()[0] + each.split()[1] for each in LIKE_LABELS["bank"]]
     listed = [("", (f"Is note {row} one of {', '.join(words[:4])}?", words[row % 4])) for row in range(20)]
     copied = [("", (f"Note {row} has the word {words[row]}. Which?", words[row])) for row in range(20)]
-    assert sample_of(listed).answer_set and not sample_of(copied).answer_set
+    assert sample_of(listed).answer_set.hashes and not sample_of(copied).answer_set.hashes
 
 
 def test_a_file_with_too_many_answers_is_free_text_and_cannot_be_called_labels(monkeypatch):
     monkeypatch.setattr(task_samples, "MOST_LABELS", 10)
     day = labelled("bank", 300, Random(7))
-    assert not sample_of(day).answer_set
+    assert not sample_of(day).answer_set.hashes
     with pytest.raises(UserError, match="at most 10 labels, not 30"):
         sample_of(day, are_labels=True)
 
@@ -130,3 +141,23 @@ async def test_a_real_device_keeps_undeclared_labels_and_status_asks_until_a_fil
         await servers.open_round([])
         await asyncio.to_thread(servers.device("desk", trip).night)
         assert state.clusters["c1"].trained == 120
+
+
+async def test_a_few_examples_with_undeclared_labels_wait_and_train_with_the_next_few_once_they_are_declared(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(voting, "DICE", Random(0))
+    bank, trip = (pairs_of(labelled(task, 300, Random(9))) for task in ("bank", "trip"))
+    async with running_servers(tmp_path) as servers:
+        state = servers.ledger.state
+        await servers.start_all(discover_tasks=None)
+        await placing.declare(servers, "bank", bank)
+        await servers.open_round(["desk", "till"])
+        for name, pairs in ("desk", trip[:7]), ("till", bank[:7]):
+            await asyncio.to_thread(servers.device(name, pairs).night)
+        await servers.until(lambda: not state.round.open and state.reviewed)
+        assert state.clusters["c1"].trained == 7 and "7 examples waiting on desk" in questions(state)[0]
+        await placing.declare(servers, "trip", trip)
+        await servers.open_round([])
+        await asyncio.to_thread(servers.device("desk", trip[:14]).night)
+        assert state.clusters["c2"].trained == 14

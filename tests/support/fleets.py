@@ -90,7 +90,10 @@ class SimulatedDevice:
                 self.examples.add(encoded)
                 self.tasks.append(task)
                 self.day.append((task, (prompt, completion)))
-        self.chooser = Chooser(model.sketcher, self.examples, [""] * len(self.tasks), losses, SeededBallots(seed))
+        unnamed = [""] * len(self.tasks)
+        self.chooser = Chooser(
+            model.sketcher, self.examples, unnamed, losses, SeededBallots(seed), lambda: model.encoder
+        )
         self._fingerprints, self.waited = {}, set()
 
     def check_in(self, centres: pb.Centres) -> pb.CheckInRequest:

@@ -2,12 +2,13 @@
 
 import logging
 from collections.abc import Sequence
+from functools import cache
 from statistics import fmean
 from typing import NamedTuple
 
 from fleettune.device.disk import Disk
 from fleettune.device.examples.backlog import Backlog
-from fleettune.device.examples.encoding import Examples
+from fleettune.device.examples.encoding import Examples, encoder
 from fleettune.device.examples.erasing import Permit
 from fleettune.device.examples.tasks import home_after_retraining
 from fleettune.device.limits import Limits, measuring_bytes
@@ -16,9 +17,10 @@ from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.evaluation import Known, losses_under
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
-from fleettune.device.training.voting import FEWEST_VOTERS
+from fleettune.device.training.voting import FEWEST_VOTERS, NO_TASK
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Tokens
+from fleettune.model.tokens import Encoder
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import MOST_CANDIDATES
 from fleettune.wire.fingerprint import BLANK, TELLING
@@ -75,13 +77,13 @@ class Placing:
 
     def clusters_of(self, examples: Examples, tasks: Sequence[str]) -> list[str]:
         """The cluster of each of some consecutive examples, which is blank if its work is surely no cluster's."""
-        chooser = Chooser(self._sketcher, examples, tasks, self._losses, self._ballots)
+        chooser = Chooser(self._sketcher, examples, tasks, self._losses, self._ballots, cache(self._encoder))
         clusters, latest = chooser.clusters(self.centres), self._latest
         unnamed = [index for index, task in enumerate(tasks) if not task]
-        self._has_strays = not chooser.are_few and not all(clusters[index] for index in unnamed)
+        self._has_strays = chooser.has_strays(self.centres)
         if chooser.are_few:
             for at, name in zip(unnamed, self._ballots.placed([examples.digests[at] for at in unnamed]), strict=True):
-                heir = clusters[at] if name is None else self.centres.heirs.get(name, name)
+                heir = clusters[at] if name in (None, NO_TASK) else self.centres.heirs.get(name, name)
                 clusters[at] = heir if heir in self.centres.clusters else ""
         else:
             self._ballots.note_placed({examples.digests[index]: clusters[index] for index in unnamed})
@@ -94,7 +96,8 @@ class Placing:
     def read(self, backlog: Backlog) -> None:
         """Sketches the examples that are in memory."""
         self._cluster = backlog.cluster
-        self.chooser = Chooser(self._sketcher, backlog.examples, backlog.tasks, None if self._cluster else self._losses)
+        losses, reader = (None, None) if self._cluster else (self._losses, self._encoder)
+        self.chooser = Chooser(self._sketcher, backlog.examples, backlog.tasks, losses, encoder=reader)
 
     def release(self) -> None:
         """Lets go of the examples, since two readings may not fit in memory."""
@@ -109,7 +112,7 @@ class Placing:
         if self._cluster:
             request.cluster, request.is_surely_stray = self._cluster, False
         elif self._has_strays and first < len(examples) and self.chooser.are_few:
-            request.is_stray = request.is_surely_stray = True  # they were enough to tell before some were held back
+            request.is_stray = request.is_surely_stray = True  # they have voted so, or were enough to tell
         else:
             request.has_no_votes = self.chooser.are_few and len(examples) + len(backlog.held_back) >= FEWEST_VOTERS
         if self._latest:
@@ -137,6 +140,10 @@ class Placing:
         if cluster == self._cluster:
             return self.chooser.next_stray(self.centres, first)
         return self.chooser.leg_stop(self.centres, first, cluster)
+
+    def _encoder(self) -> Encoder:
+        """It is too large to keep while the device trains."""
+        return encoder(self._base.folder, self._token_limit)
 
     def _losses(self, clusters: Sequence[str], examples: Sequence[Tokens]) -> dict[str, list[float]] | None:
         """Each example's loss under each cluster's release, through a split server. They stay on the device."""

@@ -5,6 +5,8 @@ A *stray* is a device whose next examples may fit no cluster. Before there are a
 
 from itertools import islice
 
+from msgspec.structs import asdict
+
 from fleettune.coordinator.clusters.proposing import quorum
 from fleettune.coordinator.clusters.stored_centres import CentreCache
 from fleettune.coordinator.rounds.census import FleetCensus
@@ -65,10 +67,10 @@ def centres_message(state: State) -> pb.Centres:
 
 
 def _answer_sets(state: State) -> list[pb.AnswerSet]:
-    """A cluster also has those of the tasks that were retired into it. If one of them has none, it takes any answer."""
+    """A cluster also has those of the tasks retired into it. With an undeclared one, it takes any answer."""
     takes_any = {state.heir(name) for name, each in state.clusters.items() if not each.answer_set}
     return [
-        pb.AnswerSet(cluster=state.heir(name), hashes=each.answer_set.hashes, coverage=each.answer_set.coverage)
+        pb.AnswerSet(cluster=state.heir(name), **asdict(each.answer_set))
         for name, each in state.clusters.items()
         if each.answer_set and state.heir(name) in state.centres.keys() - takes_any
     ]

@@ -12,7 +12,7 @@ import numpy as np
 
 from fleettune.coordinator.clusters import checking
 from fleettune.coordinator.clusters.bisection import divide, mean_of, twins
-from fleettune.coordinator.clusters.clustering import is_checking
+from fleettune.coordinator.clusters.clustering import is_checking, is_small
 from fleettune.coordinator.clusters.fingerprints import Witness
 from fleettune.coordinator.clusters.proposing import MOST_CENTRES, centre_of, distinct, kinds_of
 from fleettune.ledger.records import CensusCheck, NewCluster, Regroup
@@ -99,8 +99,15 @@ def _weighed(state: State, witnesses: Mapping[str, Witness], quorum: int) -> lis
         if cluster:
             next(task for task in tasks if task.name == cluster).centres += centres
         elif centres and (not tasks or _examples(group) >= ENOUGH_EXAMPLES):
-            tasks.append(_Task(centres, founders=[*group]))
+            is_late = bool(state.centres) and not is_small(state)
+            tasks.append(_late_task(group, centres) if is_late else _Task(centres, founders=[*group]))
     return tasks
+
+
+def _late_task(group: Mapping[str, Witness], centres: list[bytes]) -> _Task:
+    """In a large fleet it is kept as those of the first census are, so that later work is tested against its groups."""
+    centre = checking.even_centre(checking.points_of(group, group))
+    return _Task([centre], founders=[*group], check=CensusCheck(len(group), -wire.SURE), groups=centres)
 
 
 def _groups(state: State, witnesses: Mapping[str, Witness], quorum: int) -> list[tuple[str, dict[str, Witness]]]:

@@ -1,6 +1,7 @@
 """Chooses the cluster for each run of a device's examples: by their sketches, or by loss if those leave a doubt."""
 
 from collections.abc import Callable, Mapping, Sequence
+from functools import cache, partial
 from itertools import pairwise, takewhile
 from typing import NamedTuple
 
@@ -13,9 +14,10 @@ from fleettune.device.training.gradient import Sketcher, labels_of
 from fleettune.device.training.likeness import Likeness, misfits, nearest_to_each
 from fleettune.device.training.runs import SHORTEST, Run, runs_of, sorted_stretches
 from fleettune.device.training.sharing import WORST_MISFIT, check_odds, group_credits, shared_answers
-from fleettune.device.training.voting import Ballots
+from fleettune.device.training.voting import NO_TASK, Ballots
 from fleettune.device.training.wording import are_quotes
 from fleettune.model.batch import Tokens
+from fleettune.model.tokens import Encoder
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import MOST_CANDIDATES
@@ -112,8 +114,9 @@ class Chooser:
         tasks: Sequence[str],
         losses: Losses | None = None,
         ballots: Ballots | None = None,
+        encoder: Callable[[], Encoder] | None = None,
     ) -> None:
-        self._ballots = ballots
+        self._ballots, self._encoder = ballots, encoder
         self._sketcher, self._examples, self._tasks, self._losses = sketcher, examples, tasks, losses
         self._forms_EF = np.empty((len(examples), wire.OWN_FORM.stop), np.float16)
         self._labels_E = np.empty(len(examples), "<u8")
@@ -135,6 +138,10 @@ class Chooser:
                 else self._clusters_in(run, centres)
             )
         ]
+
+    def has_strays(self, centres: pb.Centres) -> bool:
+        """Whether some examples that name no task are surely no cluster's."""
+        return any(self._choice(run, centres).is_surely_stray for run in self._runs if not run.task)
 
     @property
     def are_few(self) -> bool:
@@ -218,7 +225,10 @@ class Chooser:
         if run.task:
             return Choice(is_surely_stray=True)
         if self.are_few:
-            return Choice([self._elected(centres)], is_stray=not any(centres.clusters))
+            elected = self._elected(centres)
+            if elected == NO_TASK:
+                return Choice(is_surely_stray=True)
+            return Choice([elected], is_stray=not any(centres.clusters))
         if not centres.centres:
             return Choice(is_stray=True)
         start, stop = self._middle_of(run)
@@ -289,7 +299,8 @@ class Chooser:
         owned = [centre for centre, name in zip(centres.centres, names_C, strict=True) if name]
         misfits_C = np.full(len(names_C), np.inf)
         misfits_C[names_C != ""] = misfits(*sample, wire.decode_centres(owned), wire.blurs(owned))
-        gives = answer_sets.verdicts(self._labels_E[self._different(start, stop)], centres.answer_sets)
+        short = cache(partial(self._short_share, start, stop))
+        gives = answer_sets.verdicts(self._labels_E[self._different(start, stop)], short, centres.answer_sets)
         if centres.groups and stop - start >= wire.TELLING and not self._are_quotes(start, stop):
             misfits_C -= group_credits(*sample, centres)
             is_checked_C = np.isin(range(len(names_C)), [each.centre for each in centres.groups])
@@ -312,6 +323,13 @@ class Chooser:
             [evidence(self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C) for rows in samples], 0
         )
 
+    def _short_share(self, start: int, stop: int) -> float:
+        """It is 0 if the rows are too few to tell, or their text cannot be read."""
+        if not self._encoder or stop - start < SHORTEST:
+            return 0.0
+        spread = [self._examples[row] for row in range(start, stop, 1 + (stop - start) // PIECE)]
+        return answer_sets.short_share(spread, self._encoder())
+
     def _are_quotes(self, start: int, stop: int) -> bool:
         return are_quotes(self._examples.some(start, min(stop, start + PIECE)))
 
@@ -325,6 +343,8 @@ class Chooser:
 
     def _elected(self, centres: pb.Centres) -> str:
         clusters = sorted({*centres.clusters} - {""})
+        if answer_sets.closed_clusters(centres.answer_sets):
+            clusters.append(NO_TASK)
         rows = [row for row, task in enumerate(self._tasks) if not task]
         if len(clusters) < 2 or not self._ballots:
             return ""
@@ -335,8 +355,8 @@ class Chooser:
         )
 
     def _votes(self, examples: Sequence[Tokens], centres: pb.Centres) -> list[str]:
-        """For each example alone, the only cluster that has its label, or else the one under whose release its loss is
-        least, or the nearest if that has none.
+        """For each example alone, the cluster under whose release its loss is least, or the nearest if that has none.
+        A cluster that has its label comes before one that lacks it.
 
         Every release is measured, since a list of candidates would tell of the examples.
         """
@@ -346,7 +366,14 @@ class Chooser:
             best_E = np.nan_to_num([losses[name] for name in released], nan=np.inf).argmin(axis=0)
             votes = [released[best] if vote in released else vote for vote, best in zip(votes, best_E, strict=True)]
         owners = answer_sets.owners(labels_of(examples), centres.answer_sets)
-        return [owner or vote for owner, vote in zip(owners, votes, strict=True)]
+        closed = answer_sets.closed_clusters(centres.answer_sets)
+
+        def by_label(vote: str, own: set[str]) -> str:
+            if own:
+                return vote if vote in own else min(own)
+            return NO_TASK if vote in closed else vote
+
+        return list(map(by_label, votes, owners))
 
     def _clusters_in(self, run: Run, centres: pb.Centres) -> list[str]:
         """The best cluster for each of its examples."""

@@ -18,6 +18,10 @@ EPSILON = 2.0
 """Replacing one example makes no cluster over e**EPSILON times likelier to win. A fingerprint has the same bound."""
 FEWEST_VOTERS = 4
 """The noise lets a given rival beat so many unanimous votes 0.9% of the time. It would beat one 18% of the time."""
+NO_TASK = "-"
+"""What an example votes for if it lacks the labels of the cluster that it is nearest to."""
+HANDICAP = 2
+"""The votes that `NO_TASK` is given against it, so that it beats four unanimous ones only 0.1% of the time."""
 REMEMBERED = 1 << 15
 """How many of the latest examples are known to have voted, or entered a fingerprint, should their text come again."""
 FORMAT = 1
@@ -32,6 +36,7 @@ Labels = Callable[[], Mapping[str, str]]
 def winner(votes: Sequence[str], clusters: Sequence[str], dice: Random) -> str:
     """Report-noisy-max, with exponential noise."""
     tally = Counter(votes)
+    tally[NO_TASK] -= HANDICAP
     return max(clusters, key=lambda name: tally[name] + dice.expovariate(EPSILON / 2))
 
 

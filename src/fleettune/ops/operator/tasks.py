@@ -68,7 +68,7 @@ async def declare(
     named = next((name for name, cluster in state.clusters.items() if cluster.label == label), None)
     unnamed = {} if is_apart else _unnamed(state)
     cluster = named or _nearest(mean_D, unnamed, wire.NEAR_DECLARED)
-    if cluster and not named and answer_set and state.clusters[cluster].check:
+    if cluster and not named and answer_set.hashes and state.clusters[cluster].check:
         raise UserError(
             f"{cluster} does work like this, but only you can tell whether it has these labels: `fleettune evaluate "
             f"{path} --task {cluster}` shows whether it has learnt them. If so, `fleettune name {cluster} {label}` and "
@@ -116,7 +116,7 @@ async def declare(
     )
     await session.enact(ledger, record, _ADVICE)
     declared = Declared(cluster=versions.resolve(state, label), examples=count, is_new=cluster is None, dropped=dropped)
-    return declared._replace(labels=count_labels(answer_set), coverage=answer_set.coverage) if answer_set else declared
+    return declared._replace(labels=count_labels(answer_set), coverage=answer_set.coverage)
 
 
 async def retire(ledger: Ledger, task: str, into: str | None = None, note: Note | None = None) -> str | None:
