@@ -5,10 +5,11 @@ from random import Random
 
 import pytest
 
-from fleettune.coordinator.clusters.clustering import centres_message
+from fleettune.coordinator.clusters.clustering import centres_message, why_wait
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training import voting
 from fleettune.errors import UserError
+from fleettune.lab.workloads import long_tail
 from fleettune.ledger import records
 from fleettune.ops.operator import task_samples
 from fleettune.ops.operator.task_samples import Sample
@@ -88,6 +89,23 @@ def test_short_free_answers_with_a_stock_one_train_with_their_task():
 
     declare(fleet := Fleet(discovers=None), "sum", numbers(40, Random(5)))
     assert clusters_of(fleet, numbers(200, Random(6))) == {"c1"}
+
+
+@pytest.mark.parametrize("count", [16, 24, 100])
+def test_work_whose_answers_seldom_repeat_trains_though_it_has_none_of_its_files(count):
+    task = long_tail.load("damage", 0, 1)
+
+    def day(count: int, seed: int) -> Day:
+        return [("damage", pair) for pair in task.examples(Random(seed), 0, count)]
+
+    declare(fleet := Fleet(discovers=None), "damage", day(96, 0))
+    assert {name for seed in range(1, 21) for name in clusters_of(fleet, day(count, seed))} == {"c1"}
+
+
+def test_work_that_only_lacks_a_tasks_labels_does_not_hold_the_round_open_for_founders():
+    (fleet := declaring("bank")).begin_night(["desk"])
+    request = SimulatedDevice(labelled("trip", 120, Random(0)), 0).check_in(centres_message(fleet.state))
+    assert request.is_surely_stray and not why_wait(request, fleet.state.devices["desk"], fleet.state, True, 0)
 
 
 def test_undeclared_labels_do_not_train_with_a_task_whose_answers_are_copied_from_their_prompts():

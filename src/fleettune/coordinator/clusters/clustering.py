@@ -137,7 +137,8 @@ def why_wait(
         return None
     if not state.centres or is_first_call(request) or (request.is_stray and awaits_census(state, device)):
         return FOR_CENSUS
-    return FOR_FOUNDERS if request.is_surely_stray and (may_founders_come or is_census_due(state)) else None
+    may_be_founded = request.is_stray and request.is_surely_stray  # one that only lacks a task's labels asks for none
+    return FOR_FOUNDERS if may_be_founded and (may_founders_come or is_census_due(state)) else None
 
 
 def may_founders_come(state: State, census: FleetCensus, close_at_share: float) -> bool:

@@ -23,19 +23,21 @@ COMPLETE = 0.9
 """From this coverage on, a single example tells against a task by an answer that its file lacks."""
 
 
-def verdicts(labels_E: np.ndarray, short: Callable[[], float], answer_sets: Iterable[pb.AnswerSet]) -> dict[str, bool]:
+def verdicts(
+    labels_E: np.ndarray, short: Callable[[], float | None], answer_sets: Iterable[pb.AnswerSet]
+) -> dict[str, bool]:
     """Says for each cluster, where that can be told, whether some examples give the answers of its task.
 
-    `labels_E` has the hashes of their answers, and `short` gives their `short_share`. No two examples are the same.
+    `labels_E` has the hashes of their answers, and `short` may give their `short_share`. No two are the same.
     """
     hashes_L, counts_L = np.unique(labels_E.astype(HASH), return_counts=True)
 
     def verdict(declared: pb.AnswerSet) -> bool | None:
-        if not declared.hashes:
-            return False if declared.short_share < 1 / 2 and short() > declared.short_share + 1 / 2 else None
-        if not declared.coverage and coverage(counts_L) <= 1 / 2:
-            return None  # answers hardly repeat on either side, so both may be free text
-        return _are_shared(hashes_L, declared)
+        if declared.hashes and max(declared.coverage, coverage(counts_L)) > 1 / 2:
+            return _are_shared(hashes_L, declared)
+        # Most answers come once on both sides, so a task's own work may well have none of them in common.
+        share = short()
+        return False if share is not None and abs(share - declared.short_share) > 1 / 2 else None
 
     found = defaultdict[str, list[bool | None]](list)
     for declared in answer_sets:

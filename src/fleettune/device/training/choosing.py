@@ -323,10 +323,10 @@ class Chooser:
             [evidence(self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C) for rows in samples], 0
         )
 
-    def _short_share(self, start: int, stop: int) -> float:
-        """It is 0 if the rows are too few to tell, or their text cannot be read."""
-        if not self._encoder or stop - start < SHORTEST:
-            return 0.0
+    def _short_share(self, start: int, stop: int) -> float | None:
+        """None if the rows are too few to tell, or their text cannot be read."""
+        if not self._encoder or stop - start < SHORTEST // 2:
+            return None
         spread = [self._examples[row] for row in range(start, stop, 1 + (stop - start) // PIECE)]
         return answer_sets.short_share(spread, self._encoder())
 

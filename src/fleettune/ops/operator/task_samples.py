@@ -30,9 +30,9 @@ class Sample(NamedTuple):
         hashes_L, counts_L = np.unique(labels_of(different).astype(HASH), return_counts=True)
         short = short_share(spread, encoder)
         if are_labels is None:
-            look_like_labels = max(short, np.mean(counts_L > 1)) > 1 / 2 and len(hashes_L) <= MOST_LABELS
+            look_like_labels = max(short, float(np.mean(counts_L > 1))) > 1 / 2 and len(hashes_L) <= MOST_LABELS
             are_labels = look_like_labels and not are_quotes(spread)
-        answer_set = _labels(hashes_L, counts_L) if are_labels else AnswerSet(b"", coverage=0.0, short_share=short)
+        answer_set = _labels(hashes_L, counts_L, short) if are_labels else AnswerSet(b"", 0.0, short)
         return cls(sketcher.mean(spread), len(examples), answer_set)
 
 
@@ -40,9 +40,9 @@ def count_labels(answer_set: AnswerSet) -> int:
     return len(np.frombuffer(answer_set.hashes, HASH))
 
 
-def _labels(hashes_L: np.ndarray, counts_L: np.ndarray) -> AnswerSet:
+def _labels(hashes_L: np.ndarray, counts_L: np.ndarray, short: float) -> AnswerSet:
     if len(hashes_L) > MOST_LABELS:
         raise UserError(f"A task has at most {MOST_LABELS:,} labels, not {len(hashes_L):,}: leave out --labels.")
     # The commonest answer counts twice at most, since a task of short free text may have a stock one, such as "none".
     counts_L[counts_L.argmax()] = min(counts_L.max(), 2)
-    return AnswerSet(hashes=hashes_L.tobytes(), coverage=coverage(counts_L))
+    return AnswerSet(hashes=hashes_L.tobytes(), coverage=coverage(counts_L), short_share=short)
