@@ -10,8 +10,10 @@ of banking77's test questions. A result that FOLDER already has is printed, and 
 import json
 import subprocess
 import sys
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 import click
@@ -27,7 +29,7 @@ from fleettune.lab.scoring.pooled import Method
 from fleettune.model import hub
 from fleettune.model.tokens import Encoded, Encoder
 
-SKEW, DECLARED = 0.1, 100
+SKEW = 0.1
 STEPS_A_LINE = 10
 Pair = tuple[str, str]
 Figures = dict[str, object]
@@ -46,6 +48,14 @@ def deal(pairs: list[Pair], devices: int, examples: int, seed: int) -> list[list
     return hands
 
 
+def each_label_twice(hands: list[list[Pair]]) -> list[Pair]:
+    """As the manual says to declare a labelling task."""
+    by_label = defaultdict[str, list[Pair]](list)
+    for pair in chain(*hands):
+        by_label[pair[1]].append(pair)
+    return [pair for pairs in by_label.values() for pair in pairs[:2]]
+
+
 def write(path: Path, pairs: list[Pair]) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_text("".join(json.dumps({"prompt": prompt, "completion": intent}) + "\n" for prompt, intent in pairs))
@@ -55,7 +65,7 @@ def night(folder: Path, model: Path, hands: list[list[Pair]], options: tuple[str
     """The released adapter's folder, and the night's figures."""
     workload, run = folder / "workload", folder / "run"
     if not (run / "report.json").exists():
-        write(workload / "tasks/banking.jsonl", [pair for hand in hands for pair in hand[: DECLARED // len(hands)]])
+        write(workload / "tasks/banking.jsonl", each_label_twice(hands))
         for number, hand in enumerate(hands):
             write(workload / f"data/d{number}/night-1.jsonl", hand)
         rows = [f"d{number},tablet,8192" for number in range(len(hands))]
