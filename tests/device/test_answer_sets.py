@@ -108,14 +108,23 @@ def test_work_that_only_lacks_a_tasks_labels_does_not_hold_the_round_open_for_fo
     assert request.is_surely_stray and not why_wait(request, fleet.state.devices["desk"], fleet.state, True, 0)
 
 
-def test_undeclared_labels_do_not_train_with_a_task_whose_answers_are_copied_from_their_prompts():
-    def asked(count: int, is_copied: bool, dice: Random) -> Day:
-        phrases = [[f"{dice.choice(words)} {dice.randrange(1000)}" for _ in range(2)] for _ in range(count)]
-        return [("", (f"Which of this is it: {own}?", own if is_copied else other)) for own, other in phrases]
-
+def asked(count: int, is_copied: bool, dice: Random) -> Day:
+    """Short answers that seldom repeat, and are either copied from their prompts or not."""
     words = [label.split()[0] for label in LIKE_LABELS["bank"]]
+    phrases = [[f"{dice.choice(words)} {dice.randrange(1000)}" for _ in range(2)] for _ in range(count)]
+    return [("", (f"Which of this is it: {own}?", own if is_copied else other)) for own, other in phrases]
+
+
+def test_undeclared_labels_do_not_train_with_a_task_whose_answers_are_copied_from_their_prompts():
     declare(fleet := Fleet(discovers=None), "copy", asked(20, True, Random(0)))
     assert [clusters_of(fleet, asked(120, is_copied, Random(1))) for is_copied in (True, False)] == [{"c1"}, {""}]
+
+
+def test_copied_answers_train_with_their_task_though_their_sketches_fit_another_as_well():
+    declare(fleet := Fleet(discovers=None), "name", asked(20, False, Random(0)))
+    declare(fleet, "copy", asked(20, True, Random(0)))
+    fleet.state.clusters["c2"].centres = fleet.state.clusters["c1"].centres
+    assert clusters_of(fleet, asked(120, True, Random(1))) == {"c2"}
 
 
 def sample_of(day: Day, are_labels: bool | None = None) -> Sample:

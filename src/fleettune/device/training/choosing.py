@@ -272,7 +272,10 @@ class Chooser:
         return pb.Sighting(nearest=int(evidence_C.argmax()), examples=count, evidence=wire.encode_evidence(evidence_C))
 
     def _among_clusters(self, run: Run, centres: pb.Centres, evidence_C: np.ndarray) -> Choice:
-        """The likely cluster that fits best. If the run lacks that one's answers, then one whose labels it gives."""
+        """The likely cluster that fits best.
+
+        If the run lacks that one's answers, then one whose labels it gives, or one of free text that would refuse any.
+        """
         names_C, centres_CD = np.array(centres.clusters), wire.decode_centres(centres.centres)
         names = [*dict.fromkeys(str(names_C[index]) for index in np.argsort(-evidence_C) if names_C[index])]
         odds = {name: float(wire.pooled(evidence_C[names_C == name])) for name in names}
@@ -290,7 +293,8 @@ class Chooser:
             )
 
         choice = among([name for name in names if odds[name] >= max(odds.values()) - DOUBT])
-        sharing = [name for name in names if gives.get(name) and odds[name] > -wire.SURE]
+        unlike_labels = {each.cluster for each in centres.answer_sets if each.short_share < 1 / 2 and not each.hashes}
+        sharing = [name for name in names if gives.get(name, name in unlike_labels) and odds[name] > -wire.SURE]
         return among(sharing) if choice.gives_its_answers is False and sharing else choice
 
     def _fits(self, start: int, stop: int, centres: pb.Centres) -> tuple[np.ndarray, dict[str, bool]]:
