@@ -39,10 +39,69 @@ That part has a `q_proj` too, so an export's `target_modules` is a pattern. `Aut
 | The device multiplies, on a trip for each layer | The server knows the gate, and divides it out. It is also some 70 trips a pass, for two |
 | The servers leave the rows out | It trains another model than the one that is served |
 
+## A night beside PEFT
+
+`benchmarks/quality/against_peft.py` deals 4,000 of banking77's questions (PolyAI, CC BY 4.0) to 20 devices, each with favourite intents of its own, and runs a night of `ibm-granite/granite-4.0-350m` with the settings that ship.
+PEFT makes one pass over all 4,000 at the same rank. Transformers judges each adapter on all 3,080 test questions. Each row is one run with one seed, and a share of 86% has a standard error of 0.6 points.
+
+| | Examples trained | Loss | Right |
+| --- | --- | --- | --- |
+| PEFT at a rate of 0.0001 | 4,000 | 0.140 | 85.1% |
+| **PEFT at 0.0002** | 4,000 | 0.128 | **86.2%** |
+| PEFT at 0.0005 | 4,000 | 0.823 | 11.6% |
+| PEFT at 0.001 | 4,000 | 2.343 | 1.3% |
+| The first night, at 0e32f87b, on three cores in 164 s | 3,549 | 0.165 | 83.4% |
+| **The second, at ca6f345a, on one core in 459 s** | 3,698 | 0.122 | **86.0%** |
+
+Devices held back 302 examples for the verdict. Both nights were released, and their audits found no breach; promise 5 was not checked, since nothing was captured.
+
+**The first night missed the aim of 2 points, by 0.8.** Its task was declared from five examples of each device, and one device's 149 examples were refused as fitting no cluster.
+For the second, the task was declared with each label twice, as the manual by then said, and all devices trained. Between the two, the step and the placing of work had also changed, and there was one engine in place of several.
+So these runs do not say which change gained what. A third night, begun at ca6f345a with the first one's declaration, was stopped in its first seconds.
+
+I began PEFT at 0.001, which is about where the lab's own reference starts at this width, and it collapsed there and at 0.0005. Those two runs also had their angles' frequencies rounded to bfloat16, by a slip that the other two did not have.
+A run at 0.00005 was stopped part of the way, for want of a core. PEFT took 20 to 25 minutes of a core for each rate.
+
+## Speed
+
+`benchmarks/speed/families.py`, on one core of a Xeon with AMX whose other cores were busy. These are positions a second, as the slowest and the fastest of three turns, and the ratios of the medians.
+First with the `vnni` kernels:
+
+| Shape | Engine | PEFT, float32 | PEFT, bfloat16 | Over float32 | Over bfloat16 |
+| --- | --- | --- | --- | --- | --- |
+| Llama 3.2 1B | 296 to 349 | 90 to 93 | 223 to 250 | 3.7 | 1.51 |
+| Granite 4 350M | 1,812 to 1,885 | 494 to 553 | 835 to 1,190 | 3.6 | 1.99 |
+| Phi-4-mini | 168 to 210 | 52 to 58 | 127 to 160 | 3.5 | 1.26 |
+| Ministral 3 3B | 154 to 170 | 46 to 46 | 109 to 128 | 3.4 | 1.43 |
+| OLMo 3 7B | 99 to 114 | 27 to 34 | 80 to 96 | 3.7 | 1.10 |
+| Gemma 3 4B | 220 to 234 | 59 to 70 | 182 to 217 | 3.4 | 1.23 |
+
+I had expected float32 to be PEFT's best on a core. In bfloat16 it uses the processor's matrix unit, and the aim of twice its speed was missed at every shape, Llama's too. With [the `amx` kernels](mixers.md), at ca6f345a:
+
+| Shape | Engine | PEFT, float32 | PEFT, bfloat16 | Over float32 | Over bfloat16 |
+| --- | --- | --- | --- | --- | --- |
+| Llama 3.2 1B | 535 to 810 | 94 to 101 | 208 to 248 | 5.7 | 2.23 |
+| Granite 4 350M | 2,065 to 2,818 | 449 to 499 | 758 to 801 | 5.2 | 3.36 |
+| Phi-4-mini | 309 to 377 | 52 to 62 | 140 to 153 | 5.6 | 2.24 |
+| Ministral 3 3B | 299 to 327 | 51 to 52 | 160 to 183 | 6.0 | 1.93 |
+| OLMo 3 7B | 171 to 199 | 31 to 32 | 86 to 98 | 5.5 | 1.97 |
+| Gemma 3 4B | 353 to 368 | 57 to 62 | 157 to 187 | 6.1 | 2.21 |
+
+Ministral 3 and OLMo 3 still fall just short of twice PEFT in bfloat16, by less than the turns differ.
+
+**Llama is as fast as it was.** `benchmarks/speed/step.py` ran four times on each side in turn, with `vnni`, in tokens a second:
+
+| | Before, at 061b375e | With every new family, at 7d1b8563 |
+| --- | --- | --- |
+| Four layers of Llama 3.2 1B | 403, 394, 392, 387 | 404, 392, 396, 397 |
+| The small model | 20,224, 20,599, 20,394, 21,569 | 19,880, 20,810, 20,058, 19,780 |
+
+The small model's median is 2.6% lower, which is within the spread of either side.
+
 ## What the real model showed, and the random ones had not
 
 - **llama.cpp wrote nonsense** for 17 of 20 questions, since an activation overflowed float16 ([2270](bugs/2270-llama-cpp-wrote-nonsense-where-activations-overflow.md)). Now `ask`, PEFT and llama.cpp agree on all 20.
-- Granite's `tokenizer_config.json` names GPT-2's class, which would cut words otherwise than its `tokenizer.json` does. Transformers overrules it, and so must we.
+- Granite's `tokenizer_config.json` names GPT-2's class, which would cut words otherwise than its `tokenizer.json` does. Transformers overrules it, and so must we. All 3,080 test questions then have its tokens, as conversations with and without tools.
 - The weights of Phi-4-mini, Ministral 3, OLMo 3 and Gemma 3 4B could not be had. The tests' copies of their settings, and the benchmark's shapes, are from memory and from transformers' defaults.
   A published file may have a setting that is not listed, and is then refused by its name.
 
