@@ -24,12 +24,9 @@ USUAL_BLUR = 0.05
 FAVOURITES = 0.04
 """How far a device's favourite answers move each value. A large device then weighs little more than a middling one."""
 APART = -wire.SURE / 2
-"""The log-odds, over all their centres, at which two groups are different tasks.
-
-A group that is as sure that it has another's answers joins it all the same, since it may have stock ones too.
-"""
+"""The log-odds, over all their centres, at which two groups are different tasks."""
 CERTAIN = 2 * wire.SURE
-"""The log-odds against any other task at which a noisy group founds a cluster."""
+"""A group with these log-odds that it has another's answers joins it, though it may have stock ones of its own too."""
 MOST_SURE = 0.8
 """The surest fifth of a group's devices count as no surer than the rest, so that a few liars join no tasks."""
 REFINEMENTS = 3
@@ -92,7 +89,7 @@ def tasks_of(groups: Sequence[list[str]], witnesses: Mapping[str, Witness]) -> l
         one_way_TT = words_TC @ owned_TC.T
         np.fill_diagonal(one_way_TT, -np.inf)
         odds_TT = one_way_TT + one_way_TT.T
-        may_join_TT = (odds_TT > APART) | (one_way_TT >= -APART)
+        may_join_TT = (odds_TT > APART) | (one_way_TT >= CERTAIN)
         if not may_join_TT.any():
             break
         means_TT = words_TC @ (owned_TC * sizes_C).T / (owned_TC @ sizes_C)

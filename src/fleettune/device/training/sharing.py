@@ -19,7 +19,10 @@ CONCENTRATIONS_K = np.array([0.75, 0.66, 0.76, 0.8, 0.9, 1, 1, 1]) / FAVOURITES_
 FEWEST_ANSWERS = 60
 """A task is taken to have at least so many, since a depot may never see most of them."""
 UNSEEN_FOR_EACH_RARE = 6
-"""A depot that has only some of its task's labels lacks about so many for each that it has once."""
+"""A depot that has only some of its task's labels lacks about so many for each that it has once.
+
+A census does not allow for that. It would cut fewer tasks in two, but join more (journal/checked-census.md).
+"""
 UNLIKELY = -5.0
 """The log-odds that a task's centre is made of three times the answers that the task seems to have."""
 TASKS_APART = 0.15
@@ -45,15 +48,23 @@ def group_credits(forms_EF: np.ndarray, labels_E: np.ndarray, centres: pb.Centre
 
     One centre blends all of its task's answers, and each group's shows a few of them clearly.
     """
-    credits_C = np.zeros(len(centres.centres))
+    counts_L, credits_C = np.unique(labels_E, return_counts=True)[1], np.zeros(len(centres.centres))
+    if_skewed = np.clip(
+        len(counts_L) + UNSEEN_FOR_EACH_RARE * np.sum(counts_L == 1), FEWEST_ANSWERS, 2 * FEWEST_ANSWERS
+    )
     for groups in centres.groups:
-        odds_G = shared_answers(forms_EF, labels_E, wire.decode_centres(groups.centres), wire.blurs(groups.centres))
+        centres_GD, blurs_G = wire.decode_centres(groups.centres), wire.blurs(groups.centres)
+        odds_G = shared_answers(forms_EF, labels_E, centres_GD, blurs_G, fewest_answers=if_skewed)
         credits_C[groups.centre] = odds_G.clip(-wire.MOST_EVIDENCE, wire.MOST_EVIDENCE).sum() / MISFIT_WEIGHT
     return credits_C
 
 
 def shared_answers(
-    forms_EF: np.ndarray, labels_E: np.ndarray, centres_CD: np.ndarray, blurs_C: np.ndarray
+    forms_EF: np.ndarray,
+    labels_E: np.ndarray,
+    centres_CD: np.ndarray,
+    blurs_C: np.ndarray,
+    fewest_answers: float = FEWEST_ANSWERS,
 ) -> np.ndarray:
     """C, for examples with these `wire.OWN_FORM`s and these hashes of their answers."""
     labels_L, firsts_L, counts_L = np.unique(labels_E, return_index=True, return_counts=True)
@@ -72,7 +83,7 @@ def shared_answers(
     purities_CK[:, FAVOURITES_K > MOST_SKETCHED] = 0
     by_sketch_CKL = _by_direction(centres_CD[:, wire.ANSWERS] - mean_A, sketches_LA - mean_A, purities_CK)
 
-    answers = _answers_in_the_task(counts_L)
+    answers = max(_answers_in_the_task(counts_L), fewest_answers)
     chances_K1 = np.minimum(0.95, FAVOURITES_K / answers)[:, None]  # that one of the run's answers is a favourite
     odds_CK = np.log1p(chances_K1 * np.expm1(by_hash_CKL + by_sketch_CKL)).sum(axis=2)
     return np.logaddexp.reduce(weights_CK + odds_CK + np.where(3 * answers < FAVOURITES_K, UNLIKELY, 0), axis=1)
@@ -91,11 +102,6 @@ def _by_direction(centres_CW: np.ndarray, answers_LW: np.ndarray, purities_CK: n
 
 
 def _answers_in_the_task(counts_L: np.ndarray) -> float:
-    """Chao's estimate, from how many of the run's answers it has once and twice.
-
-    That is too low for a depot that has only some of the labels, whose task was then cut in two.
-    """
+    """Chao's estimate, from how many of the run's answers it has once and twice."""
     once, twice = np.sum(counts_L == 1), np.sum(counts_L == 2)
-    by_chao = len(counts_L) + once * (once - 1) / (2 * (twice + 1))
-    if_skewed = np.clip(len(counts_L) + UNSEEN_FOR_EACH_RARE * once, FEWEST_ANSWERS, 2 * FEWEST_ANSWERS)
-    return float(max(by_chao, if_skewed))
+    return float(len(counts_L) + once * (once - 1) / (2 * (twice + 1)))
