@@ -64,7 +64,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Slow nights](slow-nights.md): why real links cost learning, and four cures.
 - [The fingerprint](fingerprint.md): which gradient tells tasks apart through noise that hides a word.
 - [Founding a cluster](founding.md): fingerprints propose one, and devices' labels tell a depot from a task.
-- [A census before the first clusters](census.md), and loss once there are adapters. Then [odds for each centre](evidence.md), and [a noised vote](voting.md) for a few examples. [Tasks with the same lengths](like-tasks.md) shared until the model's dominant axis was taken out. [Sorted files and short runs](awkward-queues.md) are placed by their exact tokens. [Side clusters and sharpening](small-fleets.md) gave way to [declared tasks in small fleets](declared-tasks.md), and to [a checked census](checked-census.md) in large ones.
+- [A census before the first clusters](census.md), and loss once there are adapters. Then [odds for each centre](evidence.md), and [a noised vote](voting.md) for a few examples. [Tasks with the same lengths](like-tasks.md) shared until the model's dominant axis was taken out. [Sorted files and short runs](awkward-queues.md) are placed by their exact tokens. [Side clusters and sharpening](small-fleets.md) gave way to [declared tasks in small fleets](declared-tasks.md), and to [a checked census](checked-census.md) in large ones. [A declared task keeps its answers](declared-answers.md), so that other labels wait.
 - [Uniting clusters](clustering.md), now removed: fingerprints parted devices, and losses united them.
 - [Scoring](scoring.md): the first measure, gain.
 - [Poisons](poisons.md): what 5% of hostile devices cost.

@@ -110,7 +110,7 @@ So 31 of 32 fleets meet the target, and **2 of 8 under Dirichlet(0.1), where thi
 - **Depots with hardly a label in common are cut apart.** Most of the fleets that miss 98% are CLINC150 dealt by Dirichlet(0.1). `status` asks about each cluster, and `retire --into` joins them.
 - **Devices with under 16 examples vote**, and cannot wait for being in doubt, since that would tell of their examples without noise. They hold about 0.1% of examples, and are most of what is still mixed in a fleet whose clusters are right.
 - **A task needs about ten devices in the first census.** With fewer, it may be joined to a like one.
-- **Only a first census is checked.** A labelling task that turns up later, or beside declared ones, is judged by the usual odds, and may join a like one.
+- **Only a first census is checked.** A labelling task that turns up later, or beside declared ones, [now mostly waits](declared-answers.md).
 - **Two tasks of short free answers** (XQuAD and WebQuestions) have no labels to test, and their odds take them for one.
 - **The source is about 200 lines longer**, though side clusters and sharpening went. The ordinary census stays for later tasks, and for small fleets that ask for it.
 
@@ -119,3 +119,27 @@ So 31 of 32 fleets meet the target, and **2 of 8 under Dirichlet(0.1), where thi
 - I expected the fingerprint's noise to be the limit. For a group's centre it is the hash's 64 values.
 - I expected to need the rows of odds to place devices too. One good centre and a fit of the distinct answers did better.
 - I normalized the test's prior, as is proper. That joined more tasks (98.2%, for 98.8), and was taken out.
+
+## A second try
+
+Fifty tuning fleets had seven or three tasks: ten under Dirichlet(0.1), and forty with half of the fleet late. They trained 96.7% of examples with their own task, and 29 fleets reached 98%. Nearly every cut was of CLINC150, whose 150 labels a depot takes for 60.
+These are the % of the census's own examples in their task's group:
+
+| A task is taken to have | Right | Mixed | Cut |
+| --- | --- | --- | --- |
+| **At least 60 answers** | 97.4 | 0.27 | 2.3 |
+| At least 100 | 98.7 | 0.46 | 0.9 |
+| Twice Chao's estimate | 98.6 | 0.42 | 1.0 |
+| Six more for each answer that the run has once, up to 120 | 98.7 | 0.28 | 1.0 |
+
+A floor of 100 joined two made-up tasks of 30 labels. The last row looked free, and was in the source from 912b6176 until 33ae9785. With [the test against a cluster's groups](declared-answers.md#clusters-that-a-census-found), it took the fifty fleets to 98.3%, and 39 of them to 98%.
+
+**Fresh seeds refuted it.** Under Dirichlet(0.1), 4 fleets of 8 reached 98%. But with seven even tasks and half of the fleet late, it joined two tasks in two fleets of four, and mixed 4.1% of their examples. The old estimate kept those tasks apart on the same fleets. A cut can be mended and a mix cannot, so the census is as it was. Placing keeps the higher estimate. That final pair has not been measured on whole fleets.
+
+Three more ideas lost:
+
+- **A fourth hearing, by each group's misfit to the joined tasks.** Misfits were mostly under 55 within a task and over 50 between two. A logistic fit mended as many cuts as the higher estimate, and also joined tasks.
+- **The misfit in each device's odds** gave 98.4% at best, with 0.8% mixed.
+- **Founding no task that is within 55 to 1 of a larger one**, so that its devices wait or fit. Cuts fell from 0.48 to 0.22%, but mixing rose from 0.25 to 0.56%.
+
+So the target is still missed under label skew, and when half of the fleet is late. The next thing to try is a higher estimate only for runs whose counts are uneven, and then the trial adapter.

@@ -37,7 +37,7 @@ Kestrel's tasks are easy to tell apart. Among banking77, CLINC150, HWU64, SNIPS,
 
 [The checked census](checked-census.md#placing-a-device) has that rule. Twins declared from 40 examples then lost one device of twelve to the other twin, since their fits differ by chance. So centres with the same labels are always tied, and the pairing decides.
 
-**What is left.** A labelling task that is not declared passed for one of the six others for 57% of its examples. It "fits", and so does not wait. Waiting at 7 to 1 would leave 39%, and keep 2.3% of declared work waiting.
+**What is left.** A labelling task that is not declared passed for one of the six others for 57% of its examples. It "fits", and so does not wait. Waiting at 7 to 1 would leave 39%, and keep 2.3% of declared work waiting. [Keeping a task's answers](declared-answers.md) has since brought that to 2% or less.
 
 ## A sorted file
 

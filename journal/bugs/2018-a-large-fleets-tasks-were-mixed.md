@@ -12,4 +12,4 @@
 
 **Cost.** Three hearings in place of one, and about 0.3% of examples wait a night.
 
-**Left.** Depots with hardly a label in common can be cut apart, and a later census is not checked.
+**Left.** Depots with hardly a label in common can be cut apart, and two tasks can be joined if half of the fleet is late. [A second try](../checked-census.md#a-second-try) traded the one for the other, and was taken out.
