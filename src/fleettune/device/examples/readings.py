@@ -103,6 +103,9 @@ _LIST_OPEN_LINES = (
     """INSERT INTO open_digests SELECT :file, number, view, digest FROM scan
     WHERE EXISTS (SELECT 1 FROM open_lines WHERE file = :file AND number = scan.number)""",
 )
+_INDEX_RATED_READINGS = """CREATE INDEX IF NOT EXISTS queues_by_unrated_chain ON queues (unrated_chain)
+    WHERE unrated_chain IS NOT NULL"""
+"""Made with the first file, so that a small queue on a device that follows none keeps the page."""
 _LIST_RATED_READINGS = """INSERT OR IGNORE INTO rated SELECT :file, queues.id, view FROM scan
     CROSS JOIN queues ON queues.unrated_chain = scan.unrated_chain AND length = seq + 1 AND queues.chain != scan.chain
     CROSS JOIN views ON views.id = view AND views.fields IS queues.fields"""
@@ -175,6 +178,7 @@ class Scan:
         for statement in (*_FILL_IN_HASHES, *_FIND_SETTLED_LINES, *_COPY_LINES_READ_OTHERWISE, *_LIST_OPEN_LINES):
             self._db.execute(statement, {"file": file, "view": self.view})
         if files != "replace":
+            self._db.execute(_INDEX_RATED_READINGS)
             self._db.execute(_LIST_RATED_READINGS, {"file": file})
         return whole.queue
 

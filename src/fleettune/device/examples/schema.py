@@ -125,7 +125,6 @@ _ADDED_IN_5 = (
     ),
     "CREATE UNIQUE INDEX queues_by_key ON queues (key)",
     "CREATE INDEX queues_by_chain ON queues (chain)",
-    "CREATE INDEX queues_by_unrated_chain ON queues (unrated_chain) WHERE unrated_chain IS NOT NULL",
     "CREATE INDEX queues_by_family ON queues (family)",
     """CREATE TRIGGER unlist_rows AFTER UPDATE OF state, position, leg ON rows
     WHEN (old.state, old.position, old.leg) IS NOT (new.state, new.position, new.leg)
