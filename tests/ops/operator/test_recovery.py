@@ -168,4 +168,4 @@ def test_the_operator_s_word_starts_two_store_nodes_without_the_third(tmp_path):
         for node in ("store-1", "store-2"):
             site.run("vouch", node, "--yes")
         Trainer(tmp_path / "a", token).close()
-        assert site.metric("store-1", "fleettune_store_copies", stream="LOG") == 2
+        until(lambda: site.metric("store-1", "fleettune_store_copies", stream="LOG") == 2)
