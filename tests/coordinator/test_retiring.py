@@ -5,11 +5,12 @@ from unittest.mock import Mock
 
 import pytest
 
+from fleettune.device.examples.encoding import Examples
 from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ops.operator import tasks
-from tests.support.fleets import SKETCHER, Fleet, Night
-from tests.support.tasks import day_of, tokens
+from tests.support.fleets import ENCODER, SKETCHER, Fleet, Night
+from tests.support.tasks import day_of
 
 
 class OperatedFleet(Fleet):
@@ -66,7 +67,9 @@ async def test_a_task_with_two_clusters_trains_in_the_one_that_is_not_retired():
 
 async def test_a_retired_task_is_not_brought_back_beside_the_cluster_that_its_devices_have_founded(monkeypatch):
     monkeypatch.setattr(tasks.versions, "base_of", Mock())
-    monkeypatch.setattr(tasks, "_sample_of", lambda *_: tasks.Sample(SKETCHER.mean(tokens(day_of("chat", 20))), 20))
+    pairs = [pair for _, pair in day_of("chat", 20)]
+    sample = tasks.Sample.of(Examples.of(pairs, ENCODER), SKETCHER, ENCODER)
+    monkeypatch.setattr(tasks, "_sample_of", lambda *_: sample)
     fleet = OperatedFleet(6, "chat", "route")
     fleet.write(records.NameCluster(fleet.homes["chat"], "chat"))
     await tasks.retire(fleet, "chat")
