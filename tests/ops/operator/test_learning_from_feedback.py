@@ -16,7 +16,8 @@ def test_thumbs_are_reported_by_night_and_a_night_of_only_thumbs_down_changes_no
     (tmp_path / "a").mkdir()
     (tmp_path / "a/1.jsonl").write_bytes(jsonl(*first))
     with running_site(tmp_path, "on_night=echo", discovers=False) as site:
-        site.write("sample/sums.jsonl", 20)
+        corrected = [(prompt, "0") for prompt, _ in sums(2, seed=20)]  # a label that the file lacked would wait
+        site.write("sample/sums.jsonl", [*sums(20), *corrected])
         site.run("task", "sums", "sample/sums.jsonl")
         site.device("a", "--field", "verdict=thumbs", "--field", "correction=fixed")
         assert site.json("open", "--wait")["examples"] == 32
