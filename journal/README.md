@@ -78,6 +78,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Where a night's time goes](where-the-time-goes.md): 40,000 devices, and SmolLM2 on one machine, by phase and against their limits.
 - [Passes that fit a deadline](fitted-passes.md): how a device finds its size, a first leg that outlasted the night, and more passes for those with more work.
 - [One lane](one-lane.md): slow devices' passes in the same sum as the others', a budget for their waits, a quota for steps, and what that costs quick devices.
+- [The pilot after one lane](the-pilot-after-one-lane.md): 400 devices on a quiet machine, where the new step is slower than the old, and where its time goes.
 - [Engines that pull](pulling.md): useful time from 70 to 98% at 1B sizes, a cheaper head, memory for 20,000 legs, and why one task and the pilot miss their aims.
 - [One trip or two](one-trip-or-two.md): why the loss stays on the device, and how the waits are to go.
 - [Sixteen tokens](sixteen-tokens.md): a prediction in 64 bytes, its cost in loss, and what it asks of engines and devices.

@@ -52,3 +52,17 @@ def test_one_setting_has_the_lines_that_wait_in_files_the_inbox_and_the_queue_tr
         site.run("restart", "coordinator")
         assert site.json("open", "--wait")["examples"] == 30
         assert not site.json("status")["data_problems"]
+
+
+def test_a_run_of_corrections_to_a_new_label_waits_until_the_task_is_declared_with_it(tmp_path):
+    (tmp_path / "a").mkdir()
+    (tmp_path / "a/1.jsonl").write_bytes(jsonl(*lines(24, 1), *lines(8, 2, verdict="down", correction="0")))
+    with running_site(tmp_path, discovers=False) as site:
+        site.write("sample/sums.jsonl", 20)
+        site.run("task", "sums", "sample/sums.jsonl")
+        site.device("a")
+        assert site.json("open", "--wait")["examples"] == 24
+        assert "What is the task of the 8 examples" in site.run("status")
+        site.write("sample/sums.jsonl", [(prompt, "0") for prompt, _ in sums(2, seed=20)])
+        site.run("task", "sums", "sample/sums.jsonl")
+        assert site.json("open", "--wait")["examples"] == 8

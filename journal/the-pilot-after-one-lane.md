@@ -1,0 +1,37 @@
+# The pilot after one lane
+
+**The aim** was that a pilot of 400 devices would save nine tenths of its examples 1.5 times as fast as under 0.3.0 (31694c16), at a loss no more than 0.01 worse.
+**The speed is missed by far.** On the small model the new step takes 1.9 times as long, and its loss is 0.010 better.
+
+## The small model, in turn
+
+`benchmarks/speed/pilot_night.py OUT --model src/fleettune/model/small --examples 200` ran three times for each commit, alternately, on 32 quiet AMD EPYC cores.
+It has three declared tasks, delayed links, and slow and silent devices. Every run merged 99.6% of the examples, and passed its audit.
+
+| | 31694c16 | 157a7492 |
+| --- | --- | --- |
+| Half of the examples saved, s | 31.5, 30.5, 30.7 | 47.4, 49.1, 54.0 |
+| **Nine tenths saved, s** | **57.1, 55.6, 53.4** | **109.3, 104.9, 105.9** |
+| The night, s | 114, 112, 112 | 189, 193, 210 |
+| Mean held-out loss | 0.614, 0.618, 0.618 | 0.602, 0.609, 0.609 |
+| Passes; late ones | 26,100; 58 | 27,600; 13 |
+| CPU seconds of the split servers | 398, 371, 365 | 435, 471, 469 |
+| ... of the store; of the coordinators | 81; 60 | 128; 99 |
+
+## Why
+
+This is reasoned from smaller runs, and was not isolated here. [One lane](one-lane.md) has each step wait for its slow passes, for up to 2 s, which is what teaches slow devices' own labels (2170).
+Quick legs may fill that wait with more passes only in a cluster of over 64 legs. The small model's passes take milliseconds, so the wait is nearly the whole step (2304).
+The store and the coordinators use about as much CPU a second as before, for a longer night.
+
+## What to try
+
+- Let quick legs take several passes in any cluster, within the bound on one device's share.
+- Charge a slow pass's wait to the budget wherever no other passes fill it, so that it opens only some steps.
+- Give slow devices a shorter deadline where engines are idle.
+
+Each must keep slow devices' own labels within 3 points of the others', by `benchmarks.robustness.latecomers --case slow`.
+
+## A wrong guess
+
+The study's simulation gave the pilot 29% more, and its prototype 5 to 15%. Both counted the rate in the body of a night whose engines are busy. Neither predicted a loss in the time to nine tenths.
