@@ -1,7 +1,7 @@
 # The pilot after one lane
 
 **The aim** was that a pilot of 400 devices would save nine tenths of its examples 1.5 times as fast as under 0.3.0 (31694c16), at a loss no more than 0.01 worse.
-**The speed is missed by far.** On the small model the new step takes 1.9 times as long, and its loss is 0.010 better.
+**The speed is missed by far.** On the small model the new step takes 1.9 times as long, and its loss is 0.010 better. On SmolLM2-135M it took 1.08 times as long, in one pair.
 
 ## The small model, in turn
 
@@ -17,6 +17,29 @@ It has three declared tasks, delayed links, and slow and silent devices. Every r
 | Passes; late ones | 26,100; 58 | 27,600; 13 |
 | CPU seconds of the split servers | 398, 371, 365 | 435, 471, 469 |
 | ... of the store; of the coordinators | 81; 60 | 128; 99 |
+
+## SmolLM2-135M, once each
+
+The same script ran with `--heldout 400`, on 32 Xeon cores with a matrix unit, which only the new source uses. Times are from the first device's reading.
+The run of 31694c16 was stopped for lack of time before its report, so it has no loss and no audit. Two short tests shared the machine with the new source's run, which was also traced.
+
+| | 31694c16 | The source of 157a7492 |
+| --- | --- | --- |
+| Half of the examples saved, s | 99 | 101 |
+| **Nine tenths saved, s** | **151** | **164** |
+| Nine tenths of the devices finished, s | 155 | 189 |
+| The night, s; mean held-out loss | unknown | 342; 0.602 |
+
+[Its time](../benchmarks/results/where-the-time-goes/smollm2-400-one-lane.json), up to the 90%, stands here beside [the first table's](where-the-time-goes.md), which is of Zen 5 cores.
+
+| | 0.3.0 | Now |
+| --- | --- | --- |
+| Engines: computing passes; the optimizer | 38%; 3% | 36%; 3% |
+| ... idle, with a gradient still to come | 23% | 17% |
+| ... idle, with no pass | 30% | 42% |
+| Devices: waiting for a prediction; for a gradient | 42%; 16% | 50%; 14% |
+
+So the night is still bound by waiting. Engines have no pass for two fifths of their time, while devices wait for the next step to take theirs. A step's call takes 1.2 s on average.
 
 ## Why
 
