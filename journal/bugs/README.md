@@ -799,6 +799,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2014 | [Progress let an application delete examples that were not trained](2014-progress-let-untrained-examples-be-deleted.md) | mended |
 | 2015 | [A change of the cut alone deleted every adapter](2015-a-new-cut-deleted-every-adapter.md) | mended |
 | 2016 | [A sound night was withheld, by a message whose figures disagreed](2016-a-sound-night-was-withheld-by-figures-that-disagreed.md) | mended |
+| 2017 | [A box on a fast link got the scanner's light plan](2017-a-box-on-a-fast-link-got-the-light-plan.md) | mended |
 | 2018 | [A large fleet's labelling tasks were mixed on its first night](2018-a-large-fleets-tasks-were-mixed.md) | mended in part |
 | 2019 | [Three late devices were each refused for want of the others](2019-a-refusal-for-want-of-company-was-final.md) | mended |
 | 2100 | [A wiped voter with nothing left to train never said that it had no vote](2100-a-wiped-voter-never-said-that-it-had-no-vote.md) | mended |

@@ -57,6 +57,7 @@ async def run(context: Context, settings: Settings) -> None:
             context.token_limit,
             Codec[settings.codec.upper()],
             settings.light_above_kb,
+            settings.wide_links,
         )
         scheduler, catch_up = Scheduler(context, view, queue), LedgerCatchUp(ledger)
         settling = await Settling.on(store.bus)

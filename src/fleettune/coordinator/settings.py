@@ -15,6 +15,10 @@ class Settings:
     """How a step's tensors travel."""
     light_above_kb: float = LIGHT_ABOVE_KB
     """A device whose link would carry more for each example gets the light plan, as slow ones do."""
+    # Eight bits for tablets and boxes gained 0.004 in loss, in one run, for 2.5 times their bytes. Empty, since only
+    # you know which links are fast and not metered. Name those that `fleettune plan` advises (journal/light-plan.md).
+    wide_links: tuple[str, ...] = ()
+    """The kinds of device, such as "box", whose links are fast and not metered. They are exempt from that limit."""
     # Under 1, absent devices no longer keep the release back until the window's end. The time gained was not measured.
     # Off, since a device that is cut off looks like one that is switched off, and loses its night if the round closes.
     # Lower it by the share that you know to be always off (journal/closing-a-round.md).

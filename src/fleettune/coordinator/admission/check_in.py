@@ -199,7 +199,8 @@ class CheckInService:
         if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
             return pb.CheckInReply(token_limit=limit)
         try:
-            plan = self._planner.plan(request.memory_bytes, backlog, self._planner.recipe.batch, device.is_slow)
+            batch = self._planner.recipe.batch
+            plan = self._planner.plan(request.memory_bytes, backlog, batch, device.is_slow, request.kind)
         except Refused as refusal:
             return await self._refuse(name, device, request, refusal)
         if 0 < request.layers < plan.cut:
@@ -317,7 +318,7 @@ class CheckInService:
             examples = max(examples, closing_pass_examples(left, company.stored, load, recipe.batch))
         if device.is_slow:
             examples = slow_pass_examples(examples, left, load, recipe.batch)
-        plan = self._planner.plan(request.memory_bytes, backlog, math.ceil(examples), device.is_slow)
+        plan = self._planner.plan(request.memory_bytes, backlog, math.ceil(examples), device.is_slow, request.kind)
         largest = self._planner.largest_pass(request.memory_bytes, backlog, request.fitting_answers)
         usual = pass_examples(mean := max(1, int(load.mean)), mean, load._replace(trained=0), recipe.batch)
         believed = 0 if has_had_its_turns(device.legs, census.legs.get(cluster, 0)) else left

@@ -126,7 +126,9 @@ class Companions:
                 load, batch = self._view.load(cluster, self._planner.recipe), self._planner.recipe.batch
                 examples = pacing.rehearsal_pass_examples(device.backlog, load, batch, counted.latecomers > 0)
                 try:
-                    plan = self._planner.plan(request.memory_bytes, request.backlog, examples, is_slow=False)
+                    plan = self._planner.plan(
+                        request.memory_bytes, request.backlog, examples, is_slow=False, kind=request.kind
+                    )
                 except Refused as refusal:  # which would end its night, though it may have work of its own left
                     return pb.CheckInReply(finished=refusal.why)
                 is_first = counted.latecomers > 0  # or enough of them would take every slot

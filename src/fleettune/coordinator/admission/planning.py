@@ -1,4 +1,4 @@
-"""Chooses a device's rank, batch and codec, from its memory and from whether it has proved slow."""
+"""Chooses a device's rank, batch and codec, from its memory, its kind and whether it has proved slow."""
 
 from dataclasses import dataclass, replace
 from functools import lru_cache
@@ -34,12 +34,14 @@ class Planner:
     token_limit: int
     codec: Codec
     light_above_kb: float = LIGHT_ABOVE_KB
+    wide_links: tuple[str, ...] = ()
+    """The kinds of device whose bytes need no sparing."""
 
-    def plan(self, memory_bytes: int, backlog: pb.Backlog, examples: int, is_slow: bool) -> Plan:
+    def plan(self, memory_bytes: int, backlog: pb.Backlog, examples: int, is_slow: bool, kind: str = "") -> Plan:
         """A plan for passes of about so many examples.
 
-        A device that is slow, or would move too many bytes, gets the light plan: four bits, and its own layers trained
-        in only some steps.
+        A device that is slow, or would move too many bytes on a link that is not wide, gets the light plan: four bits,
+        and its own layers trained in only some steps.
         """
         fitted = self._fitted_to(backlog)
         size = _largest_within(fitted, memory_bytes)
@@ -47,7 +49,8 @@ class Planner:
         plan = Plan(self.recipe.cut, size.rank, batch, positions, int(self.codec), "the most that its memory allows")
         if self.codec in (Codec.INT8, Codec.INT4) and is_slow:
             return Plan(plan.cut, plan.rank, batch, positions, Codec.INT4, "light, as it is slow", SKIPS)
-        if self.codec == Codec.INT8 and self._bytes_an_example(backlog) > 1000 * self.light_above_kb:
+        is_costly = self._bytes_an_example(backlog) > 1000 * self.light_above_kb
+        if self.codec == Codec.INT8 and is_costly and kind not in self.wide_links:
             return Plan(plan.cut, plan.rank, batch, positions, Codec.INT4, "light, to spare its link", SKIPS)
         return plan
 
