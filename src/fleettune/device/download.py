@@ -32,7 +32,10 @@ class Download:
         """How many it holds, from the first up."""
 
     def complete(self, layers: int, model: str = "") -> BaseModel:
-        """Checks every part that is here, and fetches whatever is missing or damaged, up to that many layers."""
+        """Checks every part that is here, and fetches whatever is missing or damaged, up to that many layers.
+
+        It also fetches those up to the model's least cut, which a device needs to measure its losses.
+        """
         catalogue = self._servers.catalogue()
         if model and identity(catalogue.hashes) != model:
             raise TryAgain("two coordinators have different base models")
@@ -53,7 +56,8 @@ class Download:
                 self._fetch(index, catalogue.sizes[index], expected)
             sound.append(path.exists())
         self.layers = [*sound, False].index(False) - len(COMMON_PARTS)
-        return BaseModel(self._folder)
+        base = BaseModel(self._folder)
+        return base if layers >= base.config.least_cut else self.complete(base.config.least_cut, model)
 
     def _fetch(self, index: int, size: int, expected: bytes) -> None:
         """Goes on from where any earlier try, or another process, has got to."""

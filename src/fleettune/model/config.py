@@ -128,6 +128,15 @@ class ModelConfig:
         """Whether a layer is so small that each process may as well keep a copy of its own."""
         return sum(math.prod(self.shape(projection)) for projection in PROJECTIONS) < 1 << 20
 
+    @property
+    def least_cut(self) -> int:
+        """The fewest layers that a device may run: up to the first that sees all the text before each position.
+
+        Convolutions see only a few tokens, so what they alone give is a fixed code for those.
+        """
+        mixers = map(self.mixer_at, range(self.layers))
+        return next((count for count, mixer in enumerate(mixers, 1) if mixer != "convolution"), self.layers)
+
     def mixer_at(self, layer: int) -> str:
         return self.mixers[layer % len(self.mixers)]
 
@@ -219,6 +228,8 @@ def _parse(stored: dict[str, Any]) -> ModelConfig:
         raise ValueError("its heads or its end token do not fit its sizes")
     if set(config.mixers) != {"attention"} and (config.taps < 1 or len(config.mixers) != config.layers):
         raise ValueError("its layer_types or its convolution do not fit its sizes")
+    if config.least_cut == config.layers:
+        raise Unsupported("only convolutions before its last layer, so that devices would send a code for their tokens")
     if min(config.delta) < 1 or config.delta.value_heads % config.delta.key_heads:
         raise ValueError("its linear attention's heads do not fit together")
     for rope in {each.rope for each in config.attention if each.rope}:

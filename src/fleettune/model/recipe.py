@@ -21,7 +21,7 @@ class Recipe:
     version_rank: int = 32
     """The LoRA rank of each published adapter. Only `fleettune rebase` changes it."""
     cut: int = 1
-    """How many of the model's first layers the devices run."""
+    """How many of the model's first layers the devices run. A new deployment gets the fewest that its model allows."""
     batch: int = 16
     """The most examples in one device's pass, if it has the memory for them."""
     # Three took twenty devices of 200 banking77 examples from 84 to 89% right. At 1, since each is as much work as the
@@ -33,6 +33,12 @@ class Recipe:
     """Scales every step. `Schedule` fits it to the model's width, the step's size and the tokens so far."""
 
     def check_fits(self, config: ModelConfig) -> None:
+        """Raises `UserError` if the model cannot be cut there."""
+        if self.cut < config.least_cut:
+            raise UserError(
+                f"recipe.cut is {self.cut}, and so few of this model's layers see only the last few tokens, for which "
+                f"devices would send a fixed code: make it at least {config.least_cut}."
+            )
         if self.cut >= config.layers:
             most = config.layers - 1
             raise UserError(f"recipe.cut is {self.cut}, and leaves the servers no layer: make it at most {most}.")

@@ -89,9 +89,9 @@ class Evaluator:
         if len(self._sessions) >= MOST_SESSIONS * (self._context.cores or 1) or not self._has_room_for(version):
             raise Crowded("too many devices are evaluating")
         self._sessions[device] = EvaluationSession(version, ticket, request.examples)
-        first_layer = packed_size(self._config, range(1), version.rank, VERSION_CODEC)
+        below_cut = packed_size(self._config, range(self._config.least_cut), version.rank, VERSION_CODEC)
         with self._sessions[device].being_answered():
-            return pb.EvaluateReply(adapter=await self._versions.from_below(version.weights, first_layer))
+            return pb.EvaluateReply(adapter=await self._versions.from_below(version.weights, below_cut))
 
     async def predict(self, device: str, request: pb.PredictRequest) -> pb.PredictReply:
         session = self.session_of(device)

@@ -48,9 +48,10 @@ def losses_under(
     def measured(version: pb.FixedVersion, examples: Sequence[Tokens]) -> Iterator[float]:
         opening = pb.EvaluateRequest(ticket=sealed, version=version.number, examples=len(examples))
         opened = link.call(ticket.server_address, calls.EVALUATE, opening, TIMEOUT_S)
+        cut = base.config.least_cut
         with refusing_bad_tensors():
-            layers = unpack(opened.adapter, base.config, range(1), version.rank, VERSION_CODEC)
-        half = DeviceHalf(base, layers, cut=1, rank=1, exact=False)
+            layers = unpack(opened.adapter, base.config, range(cut), version.rank, VERSION_CODEC)
+        half = DeviceHalf(base, layers, cut, rank=1, exact=False)
         return (loss for batch in _batches(examples, max_positions) for loss in losses_of(half, batch, version.number))
 
     def losses_of(half: DeviceHalf, batch: Batch, version: int) -> list[float]:

@@ -21,6 +21,7 @@ from fleettune.device.examples.secret_kinds import KINDS
 from fleettune.errors import UserError
 from fleettune.model import hub
 from fleettune.model.base import SMALL_MODEL, default_limit
+from fleettune.model.config import ModelConfig
 from fleettune.model.noise import USUAL_DELTA, Guarantee
 from fleettune.model.recipe import MOST_EPOCHS, Recipe
 from fleettune.model.tokens import SMALL_MODEL_LIMIT
@@ -302,10 +303,12 @@ class Deployment(_Section):
 
     @classmethod
     def new(cls, settings: dict[str, Any], folder: Path, source: str) -> Self:
-        """As `of`, for a deployment that has no store yet. A model's name gets its commit."""
+        """As `of`, for a deployment that has no store yet. A model's name gets its commit, and the cut a default."""
         deployment = cls.of(settings, folder, source)
         if not deployment.model.is_absolute():
             settings = settings | {"model": hub.name_of(deployment.model_folder)}
+        least_cut = ModelConfig.load(deployment.model_folder).least_cut
+        settings = settings | {"recipe": {"cut": least_cut} | settings.get("recipe", {})}
         return cls.of(settings, folder, source)
 
     @cached_property

@@ -227,11 +227,12 @@ class Head:
             version.users, version.used_at = version.users - 1, time.monotonic()
 
     async def _prepare(self, version: FixedVersion) -> Weights:
-        run, form = self._engines.run, Form(version.rank, cut=1, exact=False)
+        run, form = self._engines.run, Form(version.rank, self._engine.base.config.least_cut, exact=False)
+        layers = self._layers - form.cut
         try:
-            weights = Weights(self._engine.memory.new(self._layers - 1, await run(Engine.prepared_floats, form)), form)
+            weights = Weights(self._engine.memory.new(layers, await run(Engine.prepared_floats, form)), form)
             version.blocks.append(weights.block)
-            await all_of(run(Engine.take_stored, weights, layer, version.stored) for layer in range(self._layers - 1))
+            await all_of(run(Engine.take_stored, weights, layer, version.stored) for layer in range(layers))
         except EngineLost:
             version.prepared = None
             raise
