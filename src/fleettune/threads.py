@@ -8,6 +8,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, NoReturn, TypeVar
 
@@ -40,6 +41,8 @@ def exit_if_the_loop_hangs(with_timer: bool) -> None:
             time.sleep(LOOK_EVERY_S)
             if not any(has_turned.wait(LOOK_EVERY_S) or loop.is_closed() for _ in range(HUNG_LOOP_S)):
                 faulthandler.dump_traceback()
+                with suppress(OSError):  # not through `logging`, whose lock the loop may hold
+                    os.write(2, b"its event loop has hung\n")
                 os._exit(os.EX_SOFTWARE)
 
     threading.Thread(target=watch, name="watchdog", daemon=True).start()

@@ -105,7 +105,7 @@ class Rig:
 
     def trouble(self) -> list[str]:
         """Crashes, and each line of a log that is an error or is not a record at all, as a traceback is not."""
-        found = [f"{name} crashed" for name, server in self.servers.items() if server.crashes]
+        found = [f"{name} crashed: {why}" for name, server in self.servers.items() for why in server.crashes]
         for name, server in self.servers.items():
             if server.server.role != "store":
                 lines = (server.folder / LOG_FILE).read_text().splitlines()

@@ -1,4 +1,5 @@
 import asyncio
+import json
 import os
 import signal
 import socket
@@ -36,7 +37,7 @@ async def test_a_server_that_dies_is_started_again_and_none_is_left_at_the_end(s
         store_node.child.signal_group(signal.SIGKILL)
         assert await until(lambda: log.read_text().count('"starting') == 2, 120)
         second = store_node.child.pid
-    assert store_node.crashes == 1
+    assert store_node.crashes == {"it was killed, by another program or for want of memory": 1}
     assert not psutil.pid_exists(second)
 
 
@@ -52,6 +53,28 @@ async def test_a_servers_last_words_that_a_full_disk_has_lost_are_no_error_of_th
     store_node.command = ["timeit", f"import os; os._exit({os.EX_CONFIG})"]
     with pytest.raises(UserError, match="store-1: it cannot start"):
         await store_node.keep_running()
+
+
+@pytest.mark.parametrize(
+    ("deed", "why"),
+    [
+        ("""print('{"message": "it has failed with KeyError(7)"}', flush=True); os._exit(70)""", "with KeyError(7)"),
+        ("raise KeyError(7)", "KeyError: 7"),
+        ("faulthandler.dump_traceback_later(0.01, exit=True); time.sleep(60)", "Timeout"),
+        ("os.kill(os.getpid(), signal.SIGUSR1)", "signal 10"),
+        ("os._exit(3)", "it logged nothing"),
+    ],
+    ids=["logged", "traceback", "hung", "signal", "silent"],
+)
+async def test_the_reason_for_a_servers_end_is_said_and_kept(store_node, caplog, deed, why):
+    store_node.folder.mkdir(parents=True)
+    (store_node.folder / "server.log").write_text('{"message": "of an earlier run"}\n')
+    store_node.command = ["timeit", "-s", "import faulthandler, os, signal, time", deed]
+    async with supervising([store_node], drain_s=0):
+        assert await until(lambda: store_node.crashes, 120)
+    kept = json.loads((store_node.folder / "endings.jsonl").read_text().splitlines()[0])
+    assert why in kept["why"] and kept["why"] in caplog.text and kept["why"] in store_node.crashes
+    assert "earlier run" not in str(kept["last_lines"])
 
 
 def test_a_port_in_use_is_named(store_node):

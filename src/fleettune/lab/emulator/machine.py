@@ -91,7 +91,7 @@ class Machine:
             fired=list(self._fired),
             taken=list(self._injections),
             ailing=sorted(self._ailing),
-            crashes={name: each.supervised.crashes for name, each in self._victims.items() if each.supervised.crashes},
+            crashes={name: dict(its) for name, each in self._victims.items() if (its := each.supervised.crashes)},
         )
 
     async def _follow(self) -> None:

@@ -74,5 +74,5 @@ class Progress(Struct, frozen=True):
     taken: list[Injection]
     ailing: list[str]
     """Servers that are under a fault."""
-    crashes: dict[str, int]
-    """How often each server has ended of its own accord."""
+    crashes: dict[str, dict[str, int]]
+    """How often each server has ended of its own accord, for each reason."""

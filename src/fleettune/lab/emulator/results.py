@@ -68,6 +68,10 @@ class Results:
         def servers_peak_mb(host: str) -> float:
             return max(machine.usage.servers_peak_mb for machine in machines if machine.host == host)
 
+        crashes = defaultdict[str, Counter[str]](Counter)
+        for machine in machines:
+            for name, reasons in machine.crashes.items():
+                crashes[name].update(reasons)
         return {
             "cpu_seconds": {role: cpu_seconds(role) for role in ("device", *SERVER_ROLES)},
             "emulator_cpu_seconds": cpu_seconds("emulator"),
@@ -82,7 +86,8 @@ class Results:
                 )
                 for device in replace(self._share, host=host).devices
             ],
-            "crashes": sum((Counter(machine.crashes) for machine in machines), Counter()),
+            "crashes": {name: reasons.total() for name, reasons in crashes.items()},
+            "why_crashed": crashes,
         }
 
     def _faults(self, machines: Iterable[Progress]) -> list[dict[str, Any]]:

@@ -1,6 +1,7 @@
 """Runs one server of a deployment file: `python -m fleettune.ops.launch.serve DEPLOYMENT_FILE NAME`."""
 
 import asyncio
+import faulthandler
 import logging
 import os
 import resource
@@ -56,6 +57,7 @@ class Wiring:
 def serve(deployment_file: Path, name: str, wiring: Wiring | None = None) -> None:
     """SIGTERM drains the server. A mistake that only the operator can mend ends it with `os.EX_CONFIG`."""
     log_to_stderr()
+    faulthandler.enable()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     try:
@@ -78,8 +80,12 @@ async def _run_monitored(deployment: Deployment, server: Server, wiring: Wiring)
         except Exception as error:
             if isinstance(error, UserError) or (isinstance(error, ExceptionGroup) and error.subgroup(UserError)):
                 raise
-            log.exception("%s has failed", server.name)
+            log.exception("%s has failed with %r", server.name, _cause_of(error))
             os._exit(os.EX_SOFTWARE)  # an orderly exit would wait for every thread, and one may be stuck
+
+
+def _cause_of(error: Exception) -> BaseException:
+    return first_of(error) if isinstance(error, ExceptionGroup) else error
 
 
 async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: Monitor) -> None:

@@ -7,6 +7,7 @@ import os
 import socket
 import sys
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager, nullcontext
 from pathlib import Path
@@ -16,6 +17,7 @@ from fleettune.errors import UserError
 from fleettune.model.heap import HUGE_PAGES, MANY_ARENAS, ONE_ARENA
 from fleettune.ops.launch.children import Child
 from fleettune.ops.launch.deployment import Deployment, Server
+from fleettune.ops.launch.endings import ENDINGS_FILE, note_ending
 from fleettune.ops.launch.logs import LOG_FILE
 from fleettune.store.succession import Replaced
 
@@ -40,7 +42,8 @@ class Supervised:
         is_on_a_gpu = server.role == "split" and deployment.split.gpu
         self._environment = {**(MANY_ARENAS if is_on_a_gpu else _ENVIRONMENTS.get(server.role, {})), **environment}
         self.child: Child | None = None
-        self.crashes = 0
+        self.crashes = Counter[str]()
+        """How often it has ended unasked, for each reason."""
         self.wanted = asyncio.Event()
         self.wanted.set()
 
@@ -61,8 +64,11 @@ class Supervised:
                 raise error(f"{self.server.name}: {await asyncio.to_thread(self._last_message, logged)}")
             if code == os.EX_OK:  # somebody asked it to drain
                 continue
-            self.child, self.crashes = None, self.crashes + 1
-            log.warning("%s ended with code %d and restarts; see %s", self.server.name, code, self.folder / LOG_FILE)
+            self.child = None
+            why = (await asyncio.to_thread(note_ending, self.folder, code, logged)).why
+            self.crashes[why] += 1
+            where = self.folder / ENDINGS_FILE
+            log.warning("%s ended with code %d and restarts: %s; see %s", self.server.name, code, why, where)
             pause_s = 0.1 if time.monotonic() - started > _STEADY_AFTER_S else min(2 * pause_s, _LONGEST_PAUSE_S)
             await asyncio.sleep(pause_s)
 
