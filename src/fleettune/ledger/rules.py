@@ -236,7 +236,10 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
     if device.excuse in (None, *OWN_LIMITS):
         device.excuse = record.excuse
     if record.cluster in state.clusters and not state.clusters[record.cluster].ended:
-        device.cluster, state.clusters[record.cluster].used_in = record.cluster, record.round
+        chosen = state.clusters[record.cluster]
+        device.cluster, chosen.used_in = record.cluster, record.round
+        if chosen.first_chosen_in is None:
+            chosen.first_chosen_in = record.round
     if not (record.unlike_clusters and device.stray_since > state.round.opened_in):  # or it has had its census
         device.stray_since = state.number if record.is_stray else 0
     state.latest_stray = max(state.latest_stray, device.stray_since)

@@ -157,7 +157,9 @@ class Cluster(Versions):
     """Those of earlier rounds that still wait for the operator."""
     kept_rules: tuple[str, ...] = ()
     answer_set: AnswerSet | None = None
-    """If it was declared as a labelling task."""
+    """None until the operator declares it, or says that it takes any answer."""
+    first_chosen_in: int | None = None
+    """The round in which a device first chose it."""
     groups: list[bytes] = []
     """The centres of the groups that its check joined, with more noise. They show which answers its task has."""
 
@@ -295,6 +297,8 @@ class Device(Struct, gc=False):
     """The number of the record that put it there, or 0 if only an earlier release's report did."""
     memory_bytes: int = 0
     """What its training may use, when it last said."""
+    old_release_clusters: tuple[str, ...] = ()
+    """Those that it trained in under a release whose devices kept no record of their answers."""
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]

@@ -33,6 +33,7 @@ def convert(old: SimpleNamespace) -> State:
     _name_clones(old)
     state = msgspec.convert(old, State, from_attributes=True)
     _keep_links(old, state)
+    _keep_members(state)
     return state
 
 
@@ -49,6 +50,15 @@ def _keep_links(old: SimpleNamespace, state: State) -> None:
         was_in_doubt = getattr(cluster, "is_late", False)
         was_side = bool(getattr(cluster, "members", ())) and not cluster.commanded_in
         state.clusters[name].is_released_by_hand = bool(cluster.released.number) and not (was_in_doubt or was_side)
+
+
+def _keep_members(state: State) -> None:
+    """No device has a record of its answers yet, so each goes on in the clusters that it has trained in."""
+    for cluster in state.clusters.values():
+        cluster.first_chosen_in = 0
+    for device in state.devices.values():
+        own = {device.cluster, *device.adapters, *device.pulls, *device.earlier_clusters}
+        device.old_release_clusters = tuple(name for name in state.clusters if name in own)
 
 
 def _name_clones(old: SimpleNamespace) -> None:

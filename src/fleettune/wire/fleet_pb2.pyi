@@ -1346,6 +1346,7 @@ class HelloReply(_message.Message):
     RETRAINS_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
     STINTS_FIELD_NUMBER: _builtins.int
+    OLD_RELEASE_CLUSTERS_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     REVIEWED_FIELD_NUMBER: _builtins.int
     RELEASED_FIELD_NUMBER: _builtins.int
@@ -1421,6 +1422,10 @@ class HelloReply(_message.Message):
         """of recent rounds"""
 
     @_builtins.property
+    def old_release_clusters(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """it trained in these before devices kept a record of their answers"""
+
+    @_builtins.property
     def released(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
         """each cluster's version; empty from a round's close until it is reviewed"""
 
@@ -1469,6 +1474,7 @@ class HelloReply(_message.Message):
         retrains: _abc.Iterable[Global___Retrain] | None = ...,
         held_back: _builtins.int = ...,
         stints: _abc.Iterable[Global___Stint] | None = ...,
+        old_release_clusters: _abc.Iterable[_builtins.str] | None = ...,
         cluster: _builtins.str = ...,
         reviewed: _builtins.bool = ...,
         released: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
@@ -1486,7 +1492,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "link", b"link", "other_term", b"other_term"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "from_round", b"from_round", "has_centres", b"has_centres", "held_back", b"held_back", "ignore_fields", b"ignore_fields", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "link", b"link", "list_number", b"list_number", "model", b"model", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "other_term", b"other_term", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "from_round", b"from_round", "has_centres", b"has_centres", "held_back", b"held_back", "ignore_fields", b"ignore_fields", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "link", b"link", "list_number", b"list_number", "model", b"model", "next_round_s", b"next_round_s", "old_release_clusters", b"old_release_clusters", "old_sketches", b"old_sketches", "open", b"open", "other_term", b"other_term", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__other_term: _TypeAlias = _typing.Literal["other_term"]  # noqa: Y015
     _WhichOneofArgType__other_term: _TypeAlias = _typing.Literal["_other_term", b"_other_term"]  # noqa: Y015

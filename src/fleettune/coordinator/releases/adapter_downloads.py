@@ -48,6 +48,7 @@ class AdapterDownloads:
         state, own, now = self._state, self._state.devices[device], self._ledger.now()
         hello.cluster, hello.reviewed = own.cluster or "", state.reviewed
         hello.serving.extend(own.adapters.keys() | own.pulls.keys())
+        hello.old_release_clusters.extend(own.old_release_clusters)
         hello.commanded_in = latest_command(state)
         hello.link.CopyFrom(self._link_of(device))
         for name, cluster in state.clusters.items():
