@@ -4,17 +4,23 @@ import asyncio
 import gc
 import itertools
 import socket
+import threading
 import time
 from contextlib import suppress
 from dataclasses import replace
+from types import SimpleNamespace
 
 import uvloop
 
+from fleettune.store import segments
 from fleettune.store.blobs.calls import Peer, Request, Status, tls_for
 from fleettune.store.blobs.node import running_blob_node
+from fleettune.store.generation import Generation
 from fleettune.store.node import listening
 from fleettune.store.replica import Disk
+from fleettune.store.startup import gate as gates
 from fleettune.store.startup.gate import Gate
+from fleettune.store.startup.rules import Report, Step, decide
 from tests.support.store import Trio
 
 
@@ -60,3 +66,39 @@ def test_a_node_that_stops_while_it_answers_a_peer_leaves_no_traceback(tmp_path)
     with trio.claims:
         uvloop.run(stop_in_mid_answer())
     assert not complaints
+
+
+async def test_peers_wait_for_a_node_that_is_checking_its_disk_and_pair_without_one_whose_disk_hangs(
+    tmp_path, monkeypatch
+):
+    """Bug 2470: the first of a pair to check its disk took the other for gone, and paired with the third, for ever."""
+    trio, clock = Trio(tmp_path, 1 << 30, 0, False, None), SimpleNamespace(now=0.0)
+    (node := trio.nodes[0]).data_folder.mkdir(parents=True)
+    for _ in range(3):
+        segments.Segments(node.data_folder).write()
+    await (disk := Disk(node)).open()
+    gate = Gate(node, disk)
+    gate._me = Report(0, "ran", generation=Generation(1, 0, members=(0, 1)))
+    is_reading, may_go_on, contents = threading.Semaphore(0), threading.Semaphore(0), segments._contents
+
+    def slowly(path):
+        if path.suffix == ".log":
+            is_reading.release()
+            may_go_on.acquire(timeout=60)
+        return contents(path)
+
+    def what_the_quicker_does() -> Step:
+        return decide(Report(1, "quicker", has_run=True), [gate.report(), Report(2, "third", has_run=True)]).step
+
+    monkeypatch.setattr(segments, "_contents", slowly)
+    monkeypatch.setattr(gates, "time", SimpleNamespace(monotonic=lambda: clock.now, time_ns=time.time_ns))
+    with trio.claims:
+        gate.keep_answering()
+        waiting, steps = asyncio.create_task(gate.wait_for_leave_to_start()), []
+        for file_takes_s in (5, 5, 7):
+            await asyncio.to_thread(is_reading.acquire)
+            clock.now += file_takes_s
+            steps.append(what_the_quicker_does())
+            may_go_on.release()
+        waiting.cancel()
+    assert steps == [Step.WAIT, Step.WAIT, Step.FOUND]

@@ -66,7 +66,7 @@ async def run_store_node(node: StoreNode, probe: DiskProbe | None = None) -> Non
                         logger.error("%s: its disk has failed (%s); mend %s", node.name, first_of(errors), node.folder)
                         gate.fall_silent()
                         await asyncio.sleep(1)
-                    gate.fall_silent()
+                    gate.keep_answering()
                     await _wait_for_room(node)
 
 

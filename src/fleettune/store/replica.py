@@ -46,8 +46,8 @@ class Disk:
         self._node = node
         self._thread = ThreadPoolExecutor(1)
 
-    async def open(self) -> None:
-        self.segments = await self.run(Segments, self._node.data_folder)
+    async def open(self, after_each_file: Callable[[], None] = lambda: None) -> None:
+        self.segments = await self.run(Segments, self._node.data_folder, after_each_file)
 
     async def start_empty(self, identity: str) -> None:
         """Makes it an empty disk of that store. What it holds now is kept aside."""

@@ -10,7 +10,7 @@ import hashlib
 import os
 import struct
 import zlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -90,7 +90,7 @@ class _File:
 class Segments:
     """Every call blocks. One thread may write, while others read. `OSError` means that the disk is not usable."""
 
-    def __init__(self, data_folder: Path) -> None:
+    def __init__(self, data_folder: Path, after_each_file: Callable[[], None] = lambda: None) -> None:
         """Reads and checks every file."""
         self.holes, self.room = tuple[Span, ...](), 0
         self._folder = data_folder
@@ -104,6 +104,7 @@ class Segments:
         for path in reversed(paths := files_in(data_folder)):  # the newest first, since it knows of the trim
             self._files[path], marks = self._scan(path, self.marks.trimmed)
             self.marks = self.marks.merged(marks)
+            after_each_file()
         for path in paths[-1:]:  # a killed process may have left a write that is not synced
             with path.open("rb") as file:
                 os.fsync(file.fileno())

@@ -5,6 +5,7 @@ It elects nobody and orders nothing. The reasoning is in `rules`.
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
@@ -50,10 +51,11 @@ class Gate:
         self._me: Report | None = None
         self._patience_s = _LEAST_PATIENCE_S  # for a peer's answer; it grows, since the peer may only be busy
         self._has_run, self._stalls = False, 0
+        self._silent_at = math.inf
 
     def report(self) -> Report | None:
-        """None while the node neither waits nor runs, as when its disk has failed."""
-        if self._me is None:
+        """None before the node has first checked its disk, and while that has failed or hangs."""
+        if self._me is None or time.monotonic() > self._silent_at:
             return None
         marks = self._disk.segments.marks if self._me.generation else self._me.marks
         return replace(self._me, marks=marks, reached=self.routes.peers)
@@ -66,7 +68,7 @@ class Gate:
         """
         has_run, self._has_run = self._has_run, False
         before = self._disk.segments.marks if has_run else Marks()
-        await self._disk.open()
+        await self._disk.open(self.keep_answering)
         waiting = Report(
             index=self._node.index,
             spell=new_stamp(),
@@ -80,6 +82,7 @@ class Gate:
         reason, pause = "", _QUICKEST_POLL_S
         while True:
             self._me = me = replace(waiting, is_vouched=self._vouched.exists())
+            self._silent_at = math.inf
             decision = decide(me, await self._peers_at_one_moment())
             if decision.reason != reason:
                 reason, pause = decision.reason, _QUICKEST_POLL_S
@@ -114,8 +117,15 @@ class Gate:
         logger.warning("%s: stopping the server, because %s", self._node.name, reason)
         self._has_run = me.is_level or me.has_run
 
+    def keep_answering(self) -> None:
+        """Call when the server has stopped, and whenever the check of the disk gets further.
+
+        The peers hear its last report meanwhile, and so wait for it. Silence would let them go on as a pair.
+        """
+        self._silent_at = time.monotonic() + _MOST_PATIENCE_S
+
     def fall_silent(self) -> None:
-        """Call when the server has stopped."""
+        """Call when the disk has failed."""
         self._me = None
 
     async def _peers_hold_all(self, generation: Generation) -> bool:
