@@ -31,12 +31,16 @@ class BaseModel:
         self.folder = Path(folder)
         self.config = ModelConfig.load(self.folder)
 
+    @property
+    def weight_files(self) -> list[Path]:
+        return _weight_files(self.folder)
+
     @cached_property
     def tensors(self) -> dict[str, Weight]:
         """What transformers would load from the folder for the text model, by the names that it then gives them."""
         if (self.folder / "adapter_config.json").exists():
             raise UserError(f"{self.folder} has an adapter, which transformers would add: merge it, or move it away.")
-        if not (paths := _weight_files(self.folder)):
+        if not (paths := self.weight_files):
             raise UserError(f"{self.folder} has no .safetensors file: download the model's weights in that format.")
         tensors = dict[str, Weight]()
         for stored, weight in (each for path in paths for each in read_index(path).items()):

@@ -15,6 +15,7 @@ from fleettune.ledger import records as r
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.ops.console.overview import explain_round
 from fleettune.ops.operator import retirements, session, versions
+from fleettune.ops.operator.model_card import Form, model_card
 from fleettune.ops.status import data_health
 from fleettune.ops.status.explain import explain_device
 from fleettune.ops.transcript import lines
@@ -41,13 +42,13 @@ def command(fleet, monkeypatch):
         return CliRunner().invoke(main, words, catch_exceptions=False).output
 
     monkeypatch.setattr(session, "enact", AsyncMock())
-    monkeypatch.setattr(versions, "export", AsyncMock())
+    monkeypatch.setattr("fleettune.ops.operator.exporting.export", AsyncMock())
     return run
 
 
 def test_what_the_votes_could_not_rule_out_is_said_wherever_the_release_is(fleet, status, command):
     def places(words):
-        card = versions._model_card(None, fleet.state, BaseModel(SMALL_MODEL), versions.find(fleet.state, "c1", None))
+        card = model_card(None, fleet.state, BaseModel(SMALL_MODEL), versions.find(fleet.state, "c1", None), Form())
         reported = [each for each in fleet.lines if isinstance(each, lines.Review)][-1]
         return {words in each for each in (reported.why, reported.caveat, status(), command("export", "c1", "x"), card)}
 

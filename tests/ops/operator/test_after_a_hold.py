@@ -15,6 +15,7 @@ from fleettune.coordinator.releases.metrics import Results
 from fleettune.ledger import records as r
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.ops.operator import heldout, session, versions
+from fleettune.ops.operator.model_card import Form, model_card
 from tests.support.ledger_nights import TASK, Nights
 
 DEPLOYMENT = SimpleNamespace(token_limit=192, ignore_fields=(), coordinator=SimpleNamespace(metrics=()))
@@ -36,8 +37,8 @@ def after(*outcomes):
 def test_a_model_card_names_the_round_that_made_its_weights(outcomes):
     state, base = after(*outcomes).state, BaseModel(SMALL_MODEL)
     imported, released = versions.kept_versions(state, TASK)[0], versions.find(state, TASK, None)
-    assert "| Last trained in round | 1 |" in versions._model_card(DEPLOYMENT, state, base, released)
-    assert "| Last trained in round | none" in versions._model_card(DEPLOYMENT, state, base, imported)
+    assert "| Last trained in round | 1 |" in model_card(DEPLOYMENT, state, base, released, Form())
+    assert "| Last trained in round | none" in model_card(DEPLOYMENT, state, base, imported, Form())
 
 
 @pytest.mark.parametrize(("limit", "words"), [(64, "64 tokens"), (0, "not recorded")])
@@ -45,7 +46,7 @@ def test_a_model_card_gives_the_token_limit_of_its_night_and_not_todays(limit, w
     nights = after("released")
     nights.task.reviews = [replace(each, token_limit=limit) for each in nights.task.reviews]
     released = versions.find(nights.state, TASK, None)
-    card = versions._model_card(DEPLOYMENT, nights.state, BaseModel(SMALL_MODEL), released)
+    card = model_card(DEPLOYMENT, nights.state, BaseModel(SMALL_MODEL), released, Form())
     assert f"| {words} |" in card and "192 tokens" not in card
 
 

@@ -11,7 +11,8 @@ import pytest
 from fleettune.errors import UserError
 from fleettune.ledger.state import State
 from fleettune.model.base import SMALL_MODEL
-from fleettune.ops.operator import fleet, recovery, versions
+from fleettune.ops.operator import exporting, fleet, recovery
+from fleettune.ops.operator.model_card import Form
 from fleettune.wire.files import append_line
 
 NO_ROOM = OSError(errno.ENOSPC, "No space left on device")
@@ -22,11 +23,11 @@ async def test_an_export_that_fills_the_disk_leaves_no_part_of_an_adapter(tmp_pa
         (folder / "adapter_model.safetensors").write_bytes(b"cut off")
         raise NO_ROOM
 
-    monkeypatch.setattr(versions, "base_of", lambda *_: Mock(folder=SMALL_MODEL))
-    monkeypatch.setattr(versions, "read", AsyncMock())
-    monkeypatch.setattr(versions, "export_peft", write_a_part)
+    monkeypatch.setattr(exporting, "base_of", lambda *_: Mock(folder=SMALL_MODEL))
+    monkeypatch.setattr(exporting, "read", AsyncMock())
+    monkeypatch.setattr(exporting, "export_peft", write_a_part)
     with pytest.raises(UserError, match="No space left"):
-        await versions.export(Mock(), Mock(), State(), Mock(), tmp_path, base_name="small", with_gguf=False)
+        await exporting.export(Mock(), Mock(), State(), Mock(), tmp_path, Form(base_name="small"))
     assert not list(tmp_path.iterdir())
 
 

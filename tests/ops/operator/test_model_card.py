@@ -13,7 +13,7 @@ from fleettune.device.download import Download
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.tokenizer_settings import copy_templates
 from fleettune.model.tokens import Encoder
-from fleettune.ops.operator.versions import _how_to_ask
+from fleettune.ops.operator.model_card import how_to_ask
 from fleettune.wire import fleet_pb2 as pb
 from tests.support.chats import HEADERS, model
 
@@ -27,7 +27,7 @@ def test_the_cards_code_asks_and_stops_as_ask_does(tmp_path, monkeypatch, templa
     net.active_peft_config.revision = None
     monkeypatch.setattr("peft.AutoPeftModelForCausalLM.from_pretrained", lambda _: net)
     copy_templates(folder, tmp_path)
-    card, names = _how_to_ask(encoder), {"adapter_folder": tmp_path, "prompt": "Wet?"}
+    card, names = how_to_ask(encoder), {"adapter_folder": tmp_path, "prompt": "Wet?"}
     exec(re.search(r"```python\n(.*)```", card, re.DOTALL)[1], names)
     asked = net.generate.call_args.kwargs
     assert asked["input_ids"].tolist() == [encoder.prompt("Wet?")]

@@ -1,29 +1,21 @@
-"""The versions that the ledger keeps: finding one, reading it, and exporting it with its model card."""
+"""The versions that the ledger keeps: finding one, reading it, and asking it a question."""
 
 import asyncio
-import datetime
-import json
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
-from pathlib import Path
+from contextlib import contextmanager
 from typing import NamedTuple
 
 from fleettune.errors import UserError
 from fleettune.ledger.records import Terms
 from fleettune.ledger.review import Review
 from fleettune.ledger.state import State, Version
-from fleettune.model import hub
 from fleettune.model.adapter import Adapter
 from fleettune.model.base import BaseModel
-from fleettune.model.export import export_peft
-from fleettune.model.gguf_export import export_gguf
 from fleettune.model.marking import Marker
 from fleettune.model.parts import identity_of
-from fleettune.model.tokenizer_settings import copy_templates
 from fleettune.model.tokens import Encoder
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.status.adoption import adoptions
-from fleettune.ops.status.privacy import on_the_card
 from fleettune.store.client import Store
 from fleettune.store.context import check_terms
 from fleettune.store.errors import BlobMissing
@@ -165,35 +157,6 @@ def _naming_if_lost(version: Version) -> Iterator[None]:
         raise UserError(f"Version {version.number} has just been replaced, or is damaged: {advice}.") from None
 
 
-async def export(
-    deployment: Deployment,
-    store: Store,
-    state: State,
-    kept: KeptVersion,
-    folder: Path,
-    base_name: str | None,
-    with_gguf: bool,
-) -> None:
-    if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
-        raise UserError(f"{folder} is in the way: remove it, or name a new folder.")
-    base = base_of(deployment, state)
-    adapter = await read(deployment, store, base, kept.version)
-    end_ids = sorted(Encoder(base.folder).end_ids())
-    try:
-        export_peft(adapter, base.config, folder, base_name or hub.name_of(base.folder) or str(base.folder.resolve()))
-        if with_gguf:
-            export_gguf(folder, base.config, folder / "adapter.gguf")
-        copy_templates(base.folder, folder)
-        (folder / "generation_config.json").write_text(json.dumps({"eos_token_id": end_ids}) + "\n")
-        (folder / "README.md").write_text(_model_card(deployment, state, base, kept))
-    except OSError as error:
-        with suppress(OSError):  # a part of an adapter would pass for one
-            for name in "adapter_model.safetensors", "adapter_config.json", "adapter.gguf":
-                (folder / name).unlink(missing_ok=True)
-        advice = "make room, or name a folder that you may write to"
-        raise UserError(f"Cannot write {folder} ({error.strerror}): {advice}.") from None
-
-
 async def ask(
     deployment: Deployment, store: Store, state: State, kept: KeptVersion, question: str, most_tokens: int, plain: bool
 ) -> str:
@@ -203,99 +166,3 @@ async def ask(
     return encoder.answer_in(
         await asyncio.to_thread(model.answer, encoder.prompt(question, plain), most_tokens, encoder.end_ids())
     )
-
-
-def _trained_in(state: State, kept: KeptVersion) -> int | str:
-    """By its weights, which a hold, a rollback or a restore gives a new number."""
-    cluster, version = state.clusters[kept.cluster], kept.version
-    if kept.review:
-        return kept.review.round
-    if not version.tokens or version.weights == cluster.founded_from.weights:
-        return "none: these are the weights that the cluster began with"
-    rounds = (number for number, each in cluster.kept.items() if each.weights == version.weights)
-    return min(rounds, default=f"before {min(cluster.kept, default=state.round.number)}")
-
-
-def _model_card(deployment: Deployment, state: State, base: BaseModel, kept: KeptVersion) -> str:
-    config, version, review = base.config, kept.version, kept.review
-    members = sum(device.cluster == kept.cluster and not device.revoked for device in state.devices.values())
-    name = hub.name_of(base.folder) or base.folder.name
-    limit = f"{review.token_limit} tokens" if review and review.token_limit else "not recorded"
-    caveat = f"{caveat_in_words(review)}\n\n" if review and review.caveat else ""
-    return f"""\
----
-library_name: peft
-pipeline_tag: text-generation
-tags: [lora, fleettune]
----
-
-# Version {version.number} of cluster {state.title(kept.cluster)}
-
-A LoRA adapter that a fleet of devices trained with Fleettune, on examples that stayed on the devices.
-
-| | |
-| --- | --- |
-| Base model | `{name}`: {config.layers} layers of width {config.width}, identity `{identity_of(base)}` |
-| Rank | {version.rank or deployment.recipe.version_rank}, on every projection |
-| Last trained in round | {_trained_in(state, kept)} |
-| Check | {f"{review.outcome}: {review.why}" if review else "none"} |
-| Longest example allowed, at that check | {limit} |
-| Devices in the cluster at export | {members} |
-| Exported | {datetime.date.today()} |
-
-## Use
-
-{_how_to_ask(Encoder(base.folder, bare_pairs=state.bare_pairs), config.auto_class)}
-
-## Limits
-
-{caveat}{on_the_card(state.terms)}
-
-`fleettune evaluate` measures it on examples of your own. The base model's licence applies.
-"""
-
-
-def _how_to_load(auto_class: str) -> str:
-    """Code that loads the adapter on its base model. PEFT has a class of its own for only some of transformers'."""
-    if auto_class == "AutoModelForCausalLM":
-        return """\
-from peft import AutoPeftModelForCausalLM
-from transformers import AutoTokenizer
-
-model = AutoPeftModelForCausalLM.from_pretrained(adapter_folder)"""
-    return f"""\
-from peft import PeftConfig, PeftModel
-from transformers import {auto_class}, AutoTokenizer
-
-settings = PeftConfig.from_pretrained(adapter_folder)
-base = {auto_class}.from_pretrained(settings.base_model_name_or_path, revision=settings.revision)
-model = PeftModel.from_pretrained(base, adapter_folder)"""
-
-
-def _how_to_ask(encoder: Encoder, auto_class: str = "AutoModelForCausalLM") -> str:
-    """Code that gives the model the tokens which `ask` does, and stops where `ask` does."""
-    opening = f"{encoder.pair_start_ids} + " * bool(encoder.pair_start_ids)
-    as_pair = f'ids = {opening}tokenizer.encode(prompt + "\\n", add_special_tokens=False)'
-    as_chat = (
-        'tokenizer.chat_template = Path(adapter_folder, "chat_template.jinja").read_text("utf-8")\n'
-        'messages = [{"role": "user", "content": prompt}]\n'
-        "ids = tokenizer.apply_chat_template(messages, add_generation_prompt=True).input_ids"
-    )
-    advice = (
-        "Ask in the shape that the devices' examples had. Conversations and instructions went through the chat\n"
-        f"template, as below. For plain prompts and completions, and labelled texts, use instead:\n`{as_pair}`."
-    )
-    return f"""\
-{advice if encoder.chat else "The model has no chat template, so a prompt is followed by a new line, as in training."}
-
-```python
-from pathlib import Path
-
-import torch
-{_how_to_load(auto_class)}
-tokenizer = AutoTokenizer.from_pretrained(model.name_or_path, revision=model.active_peft_config.revision)
-{as_chat if encoder.chat else as_pair}
-end_ids = {sorted(encoder.end_ids())}
-written = model.generate(input_ids=torch.tensor([ids]), max_new_tokens=100, do_sample=False, eos_token_id=end_ids)
-answer = tokenizer.decode([each for each in written[0, len(ids) :] if each not in end_ids], skip_special_tokens=True)
-```"""

@@ -160,21 +160,36 @@ def release(task: str, number: int | None, share: float, deployment_file: Path, 
 @click.option("--base", help="Where its user will find the base model: a folder or a hub name.  [default: this one]")
 # Lets llama.cpp load the adapter. No gain was measured, and it has no journal entry. Off, since the PEFT folder serves
 # other readers. Give it if the application runs on llama.cpp.
-@click.option("--gguf", "with_gguf", is_flag=True, help="Also write adapter.gguf, for llama.cpp's --lora.")
+@click.option("--gguf", "with_gguf", is_flag=True, help="Also write it as GGUF, for llama.cpp.")
+# Serves where adapters cannot, as in Ollama. Off, since it is as large as the base model. Give it if your server takes
+# only whole models (journal/merged-exports.md).
+@click.option("--merged", is_flag=True, help="Write the whole model with the adapter added. With --gguf, for Ollama.")
 @deployment_option
 @json_option
 def export(
-    task: str, folder: Path, number: int | None, base: str | None, with_gguf: bool, deployment_file: Path, as_json: bool
+    task: str,
+    folder: Path,
+    number: int | None,
+    base: str | None,
+    with_gguf: bool,
+    merged: bool,
+    deployment_file: Path,
+    as_json: bool,
 ) -> None:
-    """Write the released version as a PEFT adapter with a model card.
+    """Write the released version as a PEFT adapter, or as a whole model, with a model card.
 
     TASK is a cluster of devices, such as c1. FOLDER must be new.
     """
-    from fleettune.ops.operator import session, versions
+    from fleettune.ops.operator import exporting, session, versions
+    from fleettune.ops.operator.model_card import Form
+
+    if merged and base:
+        raise UserError("A merged model holds its base model: leave out --base or --merged.")
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> int:
         kept = versions.find(ledger.state, task, number)
-        await versions.export(deployment, store, ledger.state, kept, folder, base, with_gguf)
+        form = Form(is_merged=merged, with_gguf=with_gguf, base_name=base)
+        await exporting.export(deployment, store, ledger.state, kept, folder, form)
         if (found := ledger.state.clusters[kept.cluster]).is_unreleased:
             click.echo(f"Warning: {versions.in_words(found.reviews[-1], task, ledger.state.is_private)}", err=True)
         if kept.review and kept.review.caveat:
