@@ -2580,6 +2580,7 @@ class BackwardReply(_message.Message):
     RECEIPT_FIELD_NUMBER: _builtins.int
     TURNAROUND_S_FIELD_NUMBER: _builtins.int
     DEADLINE_S_FIELD_NUMBER: _builtins.int
+    EXTRA_EXAMPLES_FIELD_NUMBER: _builtins.int
     gradient: _builtins.bytes
     """left out of a step that the device's own layers skip"""
     hidden: _builtins.bytes
@@ -2588,6 +2589,8 @@ class BackwardReply(_message.Message):
     """from this pass's prediction to its gradient, as the server timed it"""
     deadline_s: _builtins.float
     """the turnaround to which a quick device is to fit its passes"""
+    extra_examples: _builtins.int
+    """the next pass may have so many more, to make up for steps that had no time for this leg"""
     @_builtins.property
     def stamp(self) -> Global___Stamp: ...
     @_builtins.property
@@ -2603,10 +2606,11 @@ class BackwardReply(_message.Message):
         receipt: Global___Sealed | None = ...,
         turnaround_s: _builtins.float = ...,
         deadline_s: _builtins.float = ...,
+        extra_examples: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt", "stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["deadline_s", b"deadline_s", "gradient", b"gradient", "hidden", b"hidden", "receipt", b"receipt", "stamp", b"stamp", "turnaround_s", b"turnaround_s"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["deadline_s", b"deadline_s", "extra_examples", b"extra_examples", "gradient", b"gradient", "hidden", b"hidden", "receipt", b"receipt", "stamp", b"stamp", "turnaround_s", b"turnaround_s"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2637,16 +2641,22 @@ class CloseReply(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     RECEIPT_FIELD_NUMBER: _builtins.int
+    STAMP_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def receipt(self) -> Global___Sealed: ...
+    @_builtins.property
+    def stamp(self) -> Global___Stamp:
+        """in place of a receipt: the replica has lost all the leg's steps, so take them again from this one"""
+
     def __init__(
         self,
         *,
         receipt: Global___Sealed | None = ...,
+        stamp: Global___Stamp | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt", "stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt", "stamp", b"stamp"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
