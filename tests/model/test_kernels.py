@@ -14,6 +14,7 @@ from fleettune.model.batch import Layout
 from fleettune.model.codec import Codec, decode, encode
 from fleettune.model.kernels import PORTABLE
 from fleettune.model.kernels.compiled import Compiled
+from fleettune.model.kernels.fine_int8 import FineInt8
 from fleettune.model.kernels.int8 import Int8
 from fleettune.model.kernels.portable import BLOCK, LIKELIEST, ROTATION, Heads, count_runs, soft_cap, times_cap_slope
 from fleettune.model.prediction import chances_for
@@ -99,6 +100,14 @@ def test_a_layer_in_int8(int8, layout, index, rank, version_rank):
     ours, exact = (through_a_layer(run, layout, index, rank, version_rank) for run in (int8, PORTABLE))
     assert_close(ours[:1], exact[:1], 0.05)
     assert_close(ours, exact, 0.2)
+
+
+@pytest.mark.parametrize("rank", [7, 32])
+def test_a_layer_with_fine_products_goes_forward_as_in_float32(native, rank):
+    runs = FineInt8(native, shared=False, sparing=False), PORTABLE
+    ours, exact = (through_a_layer(run, LAYOUTS[-1], 5, rank, rank) for run in runs)
+    assert_close(ours[:1], exact[:1], 0.001)
+    assert_close(ours, exact, 0.1)
 
 
 def test_a_layer_with_a_window_and_shared_key_heads(native, int8, gemma):

@@ -28,12 +28,19 @@ from fleettune.model.server_half import ServerHalf
 from fleettune.model.stack import Stack
 from fleettune.model.stored_layer import LayerCodec, StoredLayer
 from tests.support.families import FAMILIES, LFM2, QWEN_3_5, random_model
-from tests.support.models import WHOLE_BLOCKS, model_with_a_tokenizer, random_adapter, random_config, random_examples
+from tests.support.models import (
+    WHOLE_BLOCKS,
+    examples_that_begin_alike,
+    model_with_a_tokenizer,
+    random_adapter,
+    random_config,
+    random_examples,
+)
 from tests.support.passes import error, exchange, loss_and_gradient, pass_of, true_gradient
 from tests.support.reference import Reference, assert_same_loss, products
 
 _LFM2 = LFM2 | {"num_hidden_layers": 4, "layer_types": ["conv", "conv", "full_attention", "conv"]}
-_QWEN = QWEN_3_5 | {"num_hidden_layers": 4, "layer_types": None, "rms_norm_eps": 1e-6}
+_QWEN = QWEN_3_5 | {"num_hidden_layers": 4, "layer_types": None}
 MODELS = {
     "lfm2": _LFM2,
     "lfm2 with biases and five taps": _LFM2 | {"conv_bias": True, "conv_L_cache": 5},
@@ -92,6 +99,19 @@ def test_the_gpu_engine_follows_shared_text_as_cores_do(base):
         at_the_cut = exchange(base, half, batches, passes, [1.0, 0.5])[1][0]
         results.append((half.take_sum(), decode(at_the_cut, (batches[0].layout.positions, config.width), Codec.EXACT)))
     assert max(map(error, *results)) < 1e-3
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("int8_build", [name for name in kernels.NATIVE if name != "baseline"])
+def test_four_layers_of_qwen_3_5_have_their_gradient_in_int8_at_the_published_epsilon(
+    tmp_path, monkeypatch, int8_build, seed
+):
+    """With forward products in plain int8 it is 28 to 53% off, since a head's norm divides by outputs near zero."""
+    monkeypatch.setattr(kernels, "int8_build", kernels.NATIVE[int8_build])
+    base = BaseModel(random_model(tmp_path, **_QWEN))
+    version, batch = random_adapter(base.config, 8, seed), Batch.as_tree(examples_that_begin_alike(base.config))
+    ours = loss_and_gradient(base, version, batch, kernels.for_model(base.config, exact=False))[1]
+    assert error(ours, loss_and_gradient(base, version, batch, kernels.PORTABLE)[1]) < 0.1
 
 
 def test_int8_gives_every_factor_its_gradient_beside_those_that_stay_in_float32(tmp_path):

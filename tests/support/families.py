@@ -31,9 +31,7 @@ QWEN_3_5 = {
     "linear_num_value_heads": 6,
     "linear_key_head_dim": 32,
     "linear_value_head_dim": 32,
-    # A random head's output is often nearly zero, and its norm then magnifies any rounding, PEFT's own in bfloat16 too
-    # (journal/mixers.md). test_mixers.py has the published epsilon, in float32.
-    "rms_norm_eps": 0.02,
+    "rms_norm_eps": 1e-6,
 }
 FAMILIES = {
     "llama": {"attention_bias": True, "tie_word_embeddings": False},

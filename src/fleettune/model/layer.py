@@ -65,7 +65,7 @@ class Layer:
 
     def _mlp(self, input_TD: Floats, graph: Graph) -> Floats:
         parts = self._parts
-        x = self._run.operand(parts.normalize("mlp_input", input_TD, graph))
+        x = self._run.forward_operand(parts.normalize("mlp_input", input_TD, graph))
         gate_TF, up_TF = parts.project("gate", x, graph), parts.project("up", x, graph)
         product, graph["activation"] = self._run.gate(gate_TF, up_TF, self._config.activation)
         return self._add_to_stream(input_TD, "down", "mlp_output", product, graph)

@@ -47,7 +47,7 @@ class Projection:
         y_TO, thin_TR = self._run.multiply_adapted(x, self._adapted(backward=False), start_TO)
         if self._bias_O is not None:
             y_TO += self._bias_O
-        return y_TO, Saved(x, thin_TR)
+        return y_TO, Saved(self._run.as_operand(x), thin_TR)
 
     def backward(self, saved: Saved, gradient: Operand, into: Sink, start_TI: Floats | None = None) -> Floats:
         """Hands over the factors' gradients, and returns the input's."""

@@ -2,13 +2,14 @@
 
 `portable.py` says what they compute, and computes it in numpy. `compiled.py` does the same in C (`native/`), where
 that was compiled at install. `int8.py` also multiplies in int8, for passes whose tensors are rounded on the wire
-anyway, unless FLEETTUNE_FLOAT32 is set.
+anyway, unless FLEETTUNE_FLOAT32 is set. `fine_int8.py` gives the forward products more bits.
 """
 
 import os
 
 from fleettune.model.config import NARROW_PROJECTIONS, ModelConfig
 from fleettune.model.kernels import compiled
+from fleettune.model.kernels.fine_int8 import FineInt8
 from fleettune.model.kernels.int8 import Int8
 from fleettune.model.kernels.portable import Kernels
 
@@ -28,7 +29,10 @@ def for_model(config: ModelConfig, exact: bool = True, sparing: bool = False) ->
     """`sparing` kernels hold one frozen matrix in memory at a time, as a device must."""
     if not compiled.suits(config):
         return PORTABLE
-    return fastest if exact or int8_build is None else Int8(int8_build, shared=not config.is_small, sparing=sparing)
+    if exact or int8_build is None:
+        return fastest
+    kind = FineInt8 if "delta_net" in config.mixers else Int8
+    return kind(int8_build, shared=not config.is_small, sparing=sparing)
 
 
 def for_projection(run: Kernels, name: str) -> Kernels:

@@ -91,7 +91,7 @@ class Int8(Compiled):
         return out, thin
 
     def thin(self, x: Operand, down: Floats) -> Floats:
-        self._build.multiply(x, self._panels(down), None, thin := self.empty(len(x), _padded(len(down))))
+        self._build.multiply(x, self._panels(down), None, thin := self.empty(len(x), padded(len(down))))
         return thin
 
     def sum_outer(self, thin: Floats, x: Operand, out: Floats) -> None:
@@ -148,7 +148,7 @@ class Int8(Compiled):
         return self.empty(rows, values // 4 + 2)
 
     def _panels(self, matrix: Floats) -> Floats:
-        self._build.pack(matrix, words := self.empty(_padded(len(matrix)), matrix.shape[1] // 4 + 1))
+        self._build.pack(matrix, words := self.empty(padded(len(matrix)), matrix.shape[1] // 4 + 1))
         return words
 
     def _packed(self, weight: Weight, pieces: Callable[[np.ndarray], Iterator[np.ndarray]]) -> packed.Packed:
@@ -179,11 +179,12 @@ def _shapes(outputs: int, inputs: int, rank: int, merged: bool) -> list[tuple[in
 
     Merging saves each pass a third of the factors' arithmetic, which pays for a small matrix.
     """
-    down = (rank := _padded(rank)), inputs // 4 + 1
+    down = (rank := padded(rank)), inputs // 4 + 1
     return [down, (outputs, inputs // 4 + 1)] if merged else [down, (outputs, rank // 4 + 1), (1, rank)]
 
 
-def _padded(rows: int) -> int:
+def padded(rows: int) -> int:
+    """How many columns the kernels want in a thin matrix of that rank."""
     return rows + -rows % _THIN
 
 

@@ -87,6 +87,14 @@ class Kernels:
     def operand(self, x: Floats) -> Operand:
         return x
 
+    def forward_operand(self, x: Floats) -> Operand:
+        """The input of a projection. A build may keep more bits of it than of a gradient."""
+        return self.operand(x)
+
+    def as_operand(self, x: Operand) -> Operand:
+        """What `operand` would have made of the rows of a `forward_operand`."""
+        return x
+
     def adapt(self, weight: Weight, backward: bool, down: Floats, up: Floats, lasting: bool = False) -> Adapted:
         """A matrix and its factors, ready to multiply by. More trouble may be taken over one that is `lasting`."""
         return weight, backward, down, up
@@ -143,7 +151,7 @@ class Kernels:
         total += np.float32(scale) * x
 
     def gate(self, gate_TF: Floats, up_TF: Floats, activation: str) -> tuple[Operand, Any]:
-        """activation(gate) * up, and what its gradient needs. The arguments are used up."""
+        """activation(gate) * up as a `forward_operand`, and what its gradient needs. The arguments are used up."""
         product_TF = sigmoid(gate_TF, activation)
         product_TF *= gate_TF
         product_TF *= up_TF

@@ -33,7 +33,7 @@ class Attention(Mixer):
         self._order_K = head_order(self._kind.rope, self._config.head_dim)
 
     def forward(self, normed_TD: Floats, layout: Layout, graph: Graph) -> Operand:
-        x = self._run.operand(normed_TD)
+        x = self._run.forward_operand(normed_TD)
         asking = x[layout.answer_rows_A] if self._parts.is_last else x
         graph["attend"] = self._queries_keys_values(asking, x, graph), self._heads(layout)
         return self._gated(self._run.attend(*graph["attend"]), graph)
@@ -67,7 +67,7 @@ class Attention(Mixer):
         return caches
 
     def write(self, normed_ED: Floats, caches: Sequence[KeysAndValues], places_E: Indices) -> Operand:
-        config, graph, x = self._config, Graph(), self._run.operand(normed_ED)
+        config, graph, x = self._config, Graph(), self._run.forward_operand(normed_ED)
         q, k, v = self._queries_keys_values(x, x, graph)
         q, k = self._turned(q, places_E) * config.score_scale, self._turned(k, places_E)
         q, v = q.reshape(*k.shape[:2], -1, config.head_dim), v.reshape(k.shape)
@@ -97,7 +97,7 @@ class Attention(Mixer):
             shares = sigmoid(graph["gates"])
             attended *= shares
             graph["gates"] = shares, attended
-        return self._run.operand(attended)
+        return self._run.forward_operand(attended)
 
     def _gates_gradient(self, graph: Graph, gradient: Floats) -> Floats:
         """Returns the gates' gradient, and turns the output's into that of what was gated."""

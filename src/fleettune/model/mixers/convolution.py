@@ -25,13 +25,13 @@ class Convolution(Mixer):
         self._taps_JD, self._bias_D = constants["taps"], constants.get("taps_bias")
 
     def forward(self, normed_TD: Floats, layout: Layout, graph: Graph) -> Operand:
-        wide_TO = self._parts.project("conv_in", self._run.operand(normed_TD), graph)
+        wide_TO = self._parts.project("conv_in", self._run.forward_operand(normed_TD), graph)
         chunks = chunks_of(layout, _POSITIONS_AT_ONCE)
         graph["convolution"] = wide_TO, chunks
         in_gate_TD, out_gate_TD, x_TD = np.hsplit(wide_TO, 3)
         mixed_TD = self._biased(convolve(in_gate_TD * x_TD, self._taps_JD, chunks))
         mixed_TD *= out_gate_TD
-        return self._run.operand(mixed_TD[layout.answer_rows_A] if self._parts.is_last else mixed_TD)
+        return self._run.forward_operand(mixed_TD[layout.answer_rows_A] if self._parts.is_last else mixed_TD)
 
     def backward(self, graph: Graph, gradient: Floats, into: Sink) -> Floats | None:
         """Works the convolution out again, and turns the saved projection into its own gradient."""
@@ -55,11 +55,11 @@ class Convolution(Mixer):
         return [recent(kept, prompt.rows, self._taps_JD) for prompt in prompts]
 
     def write(self, normed_ED: Floats, caches: Sequence[Floats], places_E: Indices) -> Operand:
-        wide_EO = self._parts.project("conv_in", self._run.operand(normed_ED), Graph())
+        wide_EO = self._parts.project("conv_in", self._run.forward_operand(normed_ED), Graph())
         in_gate_ED, out_gate_ED, x_ED = np.hsplit(wide_EO, 3)
         pairs = zip(in_gate_ED * x_ED, caches, strict=True)
         convolved_ED = np.array([convolve_next(gated_D, self._taps_JD, recent_RD) for gated_D, recent_RD in pairs])
-        return self._run.operand(self._biased(convolved_ED) * out_gate_ED)
+        return self._run.forward_operand(self._biased(convolved_ED) * out_gate_ED)
 
     def _biased(self, convolved_TD: Floats) -> Floats:
         return convolved_TD if self._bias_D is None else np.add(convolved_TD, self._bias_D, out=convolved_TD)

@@ -63,7 +63,7 @@ class DeltaNet(Mixer):
         self._all_heads = self._group(0, heads)
 
     def forward(self, normed_TD: Floats, layout: Layout, graph: Graph) -> Operand:
-        x, chunks = self._run.operand(normed_TD), chunks_of(layout, rule.CHUNK)
+        x, chunks = self._run.forward_operand(normed_TD), chunks_of(layout, rule.CHUNK)
         projected = self._project(normed_TD, x, graph)
         read_TI = self._run.empty(len(x), self._shape.values)
         for group in self._groups:
@@ -96,7 +96,7 @@ class DeltaNet(Mixer):
         return graph["delta"][0]
 
     def caches(self, kept: Floats, prompts: Sequence[Prompt]) -> list[_Memory]:
-        whole, caches = self._project(kept, self._run.operand(kept), Graph()), []
+        whole, caches = self._project(kept, self._run.forward_operand(kept), Graph()), []
         for rows, _ in prompts:
             projected, chunks = _Projected(*(x[rows] for x in whole)), chunks_of_one_text(len(rows), rule.CHUNK)
             activated = [_silu(each) for each in self._convolved(projected, self._all_heads, chunks)]
@@ -108,7 +108,7 @@ class DeltaNet(Mixer):
         return caches
 
     def write(self, normed_ED: Floats, caches: Sequence[_Memory], places_E: Indices) -> Operand:
-        x, graph = self._run.operand(normed_ED), Graph()
+        x, graph = self._run.forward_operand(normed_ED), Graph()
         projected = self._project(normed_ED, x, graph)
         pairs = zip(projected.qkv_TO, caches, strict=True)
         convolved_EO = np.array([convolve_next(qkv_O, self._taps_JO, cache.recent_RO) for qkv_O, cache in pairs])
@@ -160,7 +160,7 @@ class DeltaNet(Mixer):
     def _gated(self, read_TI: Floats, gate_TI: Floats) -> Operand:
         gated_TI = _silu(gate_TI)
         gated_TI *= self._normed(read_TI)
-        return self._run.operand(gated_TI)
+        return self._run.forward_operand(gated_TI)
 
     def _gated_gradient(self, graph: Graph, gradient_TI: Floats, into: Sink) -> tuple[Floats, Floats | None]:
         """Returns the gradient of the rule's output, and the gate's part of the input's."""

@@ -13,6 +13,22 @@ KERNEL(operand, "rw") {
     return NULL;
 }
 
+/* What rounding loses of each row: in panels if it is a weight's, and else in an operand. */
+KERNEL(remainder_of, "rnw") {
+    const Matrix x = arguments[0], out = arguments[2];
+    const float top = *arguments[1].values ? 127 : TOP;
+    REQUIRE(x.columns % BLOCK == 0 && alike(x, out));
+    SCRATCH(rounded, 1, x.columns / 4 + 2);
+    for (Index i = 0; i < x.rows; i++) {
+        float *values = row(out, i);
+        rotate_and_round(row(x, i), x.columns, top, rounded.values, values);
+        const float scale = scale_of(rounded, 0), inverse = 1 / scale;
+        EACH(j, x.columns) values[j] -= (values[j] * inverse + ROUNDER - ROUNDER) * scale;
+        rotate(values, values, x.columns, true);
+    }
+    return NULL;
+}
+
 /* Python knows nothing of lanes, so it holds panels with a row for each column. */
 INLINE Matrix as_panels(Matrix m) { return (Matrix){m.values, m.rows / LANES, m.columns * LANES, m.columns * LANES}; }
 
