@@ -165,13 +165,12 @@ def test_a_first_upgraded_device_with_nothing_to_train_does_not_close_the_round_
     assert why_close(script, 600)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 474: a device at its cap may lose its idle line")
-def test_a_round_does_not_wait_all_night_for_a_device_that_rests_at_its_byte_cap():
+def test_a_round_waits_for_a_device_that_rests_at_its_byte_cap_as_for_any_silent_one():
     script = Script("a", "capped")
     script.write(r.BacklogReport("capped", 1, "scanner", 100, None, Reason.BYTE_CAP))
     script.write(r.CloseRound(1, "")), script.write(r.OpenRound(2, 4 * HOUR_S))
     script.write(r.BacklogReport("a", 2, "scanner", 0, None))
-    assert why_close(script, 3 * HOUR_S)
+    assert not why_close(script, 3 * HOUR_S)
 
 
 def test_an_empty_round_does_not_wait_for_a_device_that_has_called_in_it_as_outdated():

@@ -35,6 +35,8 @@ DAY_S = 24 * 3600
 _RESERVE = 0.05
 """Of the cap, for the calls by which the device hears of the next round. No other work may spend it."""
 RESERVE_LASTS_S = 1.5 * DAY_S
+_SPARE, _MOST_SPARE_BYTES = 0.04, 40_000
+"""Also kept back, to call again soon if a call or an idle line fails. Those bytes pay for about seven calls."""
 
 NotNow = Callable[[], str | bool | None]
 
@@ -64,6 +66,7 @@ class Limits:
     _booked: int = 0
     _rested_at: int = 0
     """The link's bytes at the last rest."""
+    _spare_spent: float = 0.0
 
     def memory_for_training(self, most: int) -> int:
         """Call when all else that the night needs is in memory."""
@@ -100,6 +103,7 @@ class Limits:
 
     def count_from(self, round: int, spent: int = 0) -> None:
         self._round, self._uncounted, self._booked = round, self.traffic.up + self.traffic.down - spent, 0
+        self._spare_spent = 0.0
 
     def resume(self, round: int, spent: int) -> None:
         """Takes the disk's count, unless this process has been counting, and so knows better."""
@@ -117,7 +121,7 @@ class Limits:
         """
         round, spent = self.spending
         needed = spent + _FRAMING * size + _SMALL_CALLS_BYTES
-        if self.bytes_a_night is None or needed + self.spent_by_fetch(round) > (1 - _RESERVE) * self.bytes_a_night:
+        if self.bytes_a_night is None or needed + self.spent_by_fetch(round) > bytes_for_work(self.bytes_a_night):
             return self.bytes_a_night is None
         if needed > self._booked:
             self._booked = int(needed + _BOOKED_AHEAD * self.bytes_a_night)
@@ -130,8 +134,17 @@ class Limits:
         if not (cap := self.bytes_a_night):
             return 0.0
         round, spent = self.spending
-        taken = min(spent + self.spent_by_fetch(round) - (1 - _RESERVE) * cap, self._rested_at - before)
+        taken = min(spent + self.spent_by_fetch(round) - bytes_for_work(cap), self._rested_at - before)
         return min(most_s, RESERVE_LASTS_S * max(0, min(taken, _SMALL_CALLS_BYTES)) / (_RESERVE * cap))
+
+    def shorten_rest(self, owed_s: float, wanted_s: float) -> float:
+        """Returns `wanted_s` if the spare bytes can pay for resting only so long, and else `owed_s`."""
+        cap = self.bytes_a_night or 0
+        cost = (owed_s - wanted_s) * _RESERVE * cap / RESERVE_LASTS_S
+        if not 0 < cost <= _spare_bytes(cap) - self._spare_spent:
+            return owed_s
+        self._spare_spent += cost
+        return wanted_s
 
     def has_half_left(self) -> bool:
         """Whether at least half of the cap is unspent. Only then does the device do work that is not its own."""
@@ -141,6 +154,15 @@ class Limits:
     def require(self, size: int) -> None:
         if not self.affords(size):
             raise Refused(Reason.BYTE_CAP, f"it would pass its cap of {(self.bytes_a_night or 0) / 2**20:g} MB a night")
+
+
+def bytes_for_work(cap: float) -> float:
+    """Returns what training and fetching may spend of a byte cap."""
+    return (1 - _RESERVE) * cap - _spare_bytes(cap)
+
+
+def _spare_bytes(cap: float) -> float:
+    return min(_SPARE * cap, _MOST_SPARE_BYTES)
 
 
 def opening_bytes(config: ModelConfig, ticket: pb.Ticket) -> int:

@@ -24,6 +24,8 @@ log = logging.getLogger(__name__)
 TIMEOUT_S = 8.0
 LONGEST_TIMEOUT_S = 600.0
 LONGEST_PAUSE_S = 10.0
+CAPPED_PAUSE_S = 30.0
+"""After a first failure, for a device that has spent its byte cap. It can pay for only a few more tries."""
 CROWD_HEAD_START = 4
 """A crowded coordinator counts as this many failures, since every device in the fleet may be calling it."""
 KEEP_LINE_S = 8.0
@@ -178,18 +180,25 @@ class Servers:
                     aggregators = self.hello().aggregators or aggregators
             failures += 1
 
-    def rest(self, seconds: float, until_after: int | None = None) -> None:
+    def rest(self, seconds: float, until_after: int | None = None, failures: int | None = None) -> None:
         """Waits between two calls: for longer than that, if they are spending the cap's reserve.
 
         With no schedule, such a wait ends as soon as it hears of a round `until_after` that one, which renews the cap.
+        It is short if the line breaks, or if the last call failed after so many earlier `failures`.
         """
-        if (owed_s := self._limits.rest_owed_s(self._until_round_s or DAY_S)) > max(seconds, 60):
-            log.info("The byte cap is spent, so the next call is in %d minutes.", round(owed_s / 60))
-            if self.listen and until_after is not None and not self._until_round_s:
+        owed_s = self._limits.rest_owed_s(self._until_round_s or DAY_S)
+        is_capped = owed_s > max(seconds, 60)
+        if is_capped and not self._until_round_s:
+            if self.listen and until_after is not None:
+                log.info("The byte cap is spent, so it listens for a round for %d minutes.", round(owed_s / 60))
                 began, request = time.monotonic(), pb.ListenRequest(round=until_after, seconds=int(owed_s))
                 if (latest := self.listen(request, partial(self._limits.sleep, 0))) > until_after:
                     return self.on_round(latest, 0)
-                seconds, owed_s = 0.0, owed_s - (time.monotonic() - began)
+                seconds, owed_s, failures = 0.0, owed_s - (time.monotonic() - began), 0
+            if failures is not None:
+                owed_s = self._limits.shorten_rest(owed_s, CAPPED_PAUSE_S * 2 ** min(failures, 10))
+        if is_capped and owed_s > 60:
+            log.info("The byte cap is spent, so the next call is in %d minutes.", round(owed_s / 60))
         self.leave_for(seconds := max(seconds, owed_s))
         self._until_round_s = max(self._until_round_s - seconds, 0.0)
         self._limits.sleep(seconds)
@@ -201,7 +210,7 @@ class Servers:
 
     def back_off(self, failures: int) -> None:
         """Two of these never come between one call and the next, so the longest is what a recovery costs."""
-        self.rest(pause_s(failures))
+        self.rest(pause_s(failures), failures=failures)
 
     @property
     def _folder_term(self) -> int:

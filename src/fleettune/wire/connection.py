@@ -162,6 +162,13 @@ class Connection:
         finally:
             self._count()
 
+    def probe(self, every_s: int) -> None:
+        """Has the kernel test the line whenever it has been idle so long, so that a call fails if a router has
+        forgotten it. A probe and its answer take about 100 bytes."""
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, every_s)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, SILENCE_S)
+
     def close(self) -> None:
         self._socket.close()
 

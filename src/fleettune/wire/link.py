@@ -25,6 +25,8 @@ _NOT_YET_VALID, _EXPIRED, _OTHER_NAME = 9, 10, 62  # OpenSSL's codes
 SUSPECT_S, SUSPECT_DIAL_S = 30.0, 2.0
 """For so long after a server has fallen silent, its machine gets only so long to accept a connection."""
 SLOW_DIAL_S, LOCATE_S = 2, 2.0
+PROBES, SHORTEST_PROBE_S = 16, 60
+"""How often an idle line is tested while a device listens on it. All of those cost a third of what a new line does."""
 UNASKED_BYTES = 10_000
 """A try that has cost more is repeated only by the caller, who may have a byte cap to ask."""
 
@@ -79,6 +81,7 @@ class GrpcLink:
         if line := self._connections.get(LISTEN.role):
             with ExitStack() as on_failure, suppress(OSError, DecodeError):
                 on_failure.callback(self.hang_up)
+                line.probe(max(request.seconds // PROBES, SHORTEST_PROBE_S))
                 deadline = time.monotonic() + request.seconds + SILENCE_S
                 if (
                     response := line.call(LISTEN.path, request.SerializeToString(), deadline, each_second)
