@@ -8,10 +8,12 @@
 
 **Fix.** A rebase keeps it.
 
-**Open** for a restore, and for a changed reason. Both need a device to call while its application has told it not to. No example is lost, and its own log has the reason.
+**A limit** remains for a restore, and for a changed reason. Both need a device to call while its application has told it not to. No example is lost, and its own log has the reason.
 
 **So no fix is possible** within promise D6. A backup and the calls after it are the same whether the device has since paused or been switched off. A daily call would tell them apart, on a link that the application has just forbidden.
 
-**Test.** `test_a_pause_outlasts_a_rebase`, and an expected failure beside it.
+**So `status` says what it knows.** Of a device that has not called since a restore, it says that it may have been paused after that backup. The fact was already in the ledger: a restore drops each device's folder term, until its next `Hello`.
+
+**Tests.** `test_a_pause_outlasts_a_rebase`, and `test_status_says_that_a_device_which_is_silent_since_a_restore_may_be_paused`. That replaces an expected failure which asked for the daily call.
 
 **Cost.** None.

@@ -341,7 +341,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 471 | [A leg that is cut off before an upgrade is taught again](471-a-leg-cut-off-before-an-upgrade-is-taught-again.md) | mended |
 | 472 | [A device was sent to an unreachable machine's split servers in turn](472-a-device-tried-a-hidden-machines-servers-in-turn.md) | mended |
 | 473 | [Each new replica put off the merge of acknowledged updates](473-each-new-replica-put-off-the-merge.md) | mended |
-| 474 | [A device at its byte cap forgot the next opening after a failed call](474-a-capped-device-forgot-the-opening.md) | mended in part |
+| 474 | [A device at its byte cap forgot the next opening after a failed call](474-a-capped-device-forgot-the-opening.md) | mended |
 | 475 | [Examples that recur are taken for another task](475-recurring-examples-are-taken-for-another-task.md) | mended for copies; a limit for near-copies |
 | 480 | [A full GPU ended the whole worker](480-a-full-gpu-ended-the-worker.md) | mended |
 | 481 | [A GPU's engine had 15 s to begin, and calls waited for it](481-a-gpu-that-was-beginning.md) | mended |
@@ -544,7 +544,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1063 | [A few wrong labels in an evaluation set held sound nights](1063-wrong-labels-in-a-set-held-sound-nights.md) | mended |
 | 1064 | [After an outage past the window's end, the first half of the votes decided](1064-late-servers-heard-only-half-of-the-votes.md) | mended |
 | 1065 | [A split server's outage during the vote left a sound night unreleased](1065-an-outage-in-the-vote-left-a-night-unmeasured.md) | mended |
-| 1066 | [A rebase or a restore forgets a pause](1066-a-rebase-or-a-restore-forgets-a-pause.md) | open in part |
+| 1066 | [A rebase or a restore forgets a pause](1066-a-rebase-or-a-restore-forgets-a-pause.md) | mended, with a limit |
 | 1075 | [A chatty log still passed for a mend](1075-a-chatty-log-still-passed-for-a-mend.md) | mended |
 | 1076 | [A few familiar examples trained in the wrong task](1076-examples-with-no-vote-joined-the-last-cluster.md) | mended |
 | 1077 | [The default rules changed what answers depend on, in silence](1077-default-rules-changed-prompts-in-silence.md) | mended |

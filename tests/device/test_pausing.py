@@ -109,10 +109,15 @@ async def test_a_pause_outlasts_a_rebase():
     assert stage_of(coordinator.state, coordinator.state.devices["a"], 0) == "paused"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1066: a pause is said once, and a restore loses it")
-def test_a_long_pause_is_said_again_for_a_ledger_that_was_restored_meanwhile():
-    waits, link = [], Mock()
-    own = limits.Limits(not_now=lambda: len(waits) < limits.DAY_S / limits.ASK_EVERY_S and "in use")
-    own.sleep = waits.append
-    Servers(link, ["a:1"], "van", own)._pause_if_told()
-    assert link.call.call_count > 1
+def test_status_says_that_a_device_which_is_silent_since_a_restore_may_be_paused():
+    def status() -> str:
+        return " ".join(explain_device(Mock(Digest, state=coordinator.state, kinds={}), 0, "a").sentences)
+
+    coordinator = Coordinator(a=0)
+    coordinator.write(r.FolderTerm(device="a", term=7, former=0, replaces=0))
+    coordinator.write(r.CloseRound(1, "")), coordinator.write(r.OpenRound(2, 1000))
+    assert "not heard from" in status() and "paused" not in status()
+    coordinator.write(r.Restored(epoch=1, store="the old one"))
+    assert "may have been paused after that backup" in status()
+    coordinator.write(r.FolderTerm(device="a", term=7, former=7, replaces=0))
+    assert "paused" not in status()

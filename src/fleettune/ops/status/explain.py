@@ -21,6 +21,10 @@ from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.stages import STAGES, stage_of
 from fleettune.ops.status.words import duration, plural
 
+SILENT_SINCE_A_RESTORE = (
+    "It has not called since a backup was restored, so it may have been paused after that backup. Its own log says so."
+)
+
 
 class Explanation(NamedTuple):
     sentences: list[str]
@@ -43,6 +47,8 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
     elif device.pause:
         standing += f" ({device.pause})"
     sentences = [f"{name}{f' ({kind})' if kind else ''} is {standing}."]
+    if stage == "unheard" and state.origin and not device.folder_term:  # a restore drops each term, until a `Hello`
+        sentences.append(SILENT_SINCE_A_RESTORE)
     if home := device.cluster and state.title(device.cluster):
         sentences.append(f"It is in cluster {home}, and trains on no version below {device.highest_version}.")
     sentences.append(f"{plural(saved, 'example')} of its own have been saved in all, and {left:,} are left.")
