@@ -1,5 +1,8 @@
 """Silence is not consent: when the verdict comes, and what it makes of voters that are slow, silent or absent."""
 
+from collections import defaultdict
+from types import SimpleNamespace
+
 import pytest
 
 from fleettune.coordinator.releases.polls import SMALL_PANEL
@@ -225,3 +228,24 @@ def test_a_voter_costs_the_ledger_one_ticket_however_often_it_asks(fleet):
     before = fleet.state.sequence
     assert all(fleet["d0"].measure(pb.MeasureRequest(round=2)).HasField("ticket") for _ in range(5))
     assert fleet.state.sequence == before + 1 and [*fleet.c1.measuring.tickets] == ["d0"]
+
+
+def test_the_windows_end_does_not_cut_off_voters_while_votes_keep_coming(new_fleet):
+    fleet = new_fleet(devices=10)
+    fleet.work(RIGHT)
+    fleet.now = fleet.state.round.ends_at - 12
+    queueing = {f"d{number}": Voter(vote_at=5 * (number + 1)) for number in range(10)}
+    assert vote_until_the_verdicts(fleet, queueing) == 50
+    assert outcome(fleet) == "released"
+
+
+def test_each_clusters_voters_measure_at_their_own_share_of_the_split_servers(new_fleet):
+    fleet = new_fleet(devices=12)
+    fleet.work(RIGHT, first(4, f"{OTHER}@c2"))
+    fleet.view.servers = [SimpleNamespace(name=f"split{number}", address="nowhere") for number in range(6)]
+    servers = defaultdict(set)
+    for name in fleet.devices:
+        reply = fleet[name].measure(pb.MeasureRequest(round=1))
+        servers[reply.cluster].add(pb.EvaluationTicket.FromString(reply.ticket.body).server)
+    one, other = servers.values()
+    assert one.isdisjoint(other)

@@ -106,6 +106,9 @@ class Device:
     def say_holdings(self, request: pb.HoldingsRequest) -> bool:
         return self.fleet.run(self.fleet.holdings.report(self.name, request)) is not None
 
+    def hang_up(self, role: str | None = None) -> None:
+        """It stands in for its own link, which has no connection."""
+
     def losses_under(self, base, sealed: pb.Sealed, examples: list, max_positions: int, counts: list, known) -> list:
         versions = pb.EvaluationTicket.FromString(sealed.body).versions
         assert {each.weights for each in versions} <= {"", *self.fleet.blobs}, "the sweep has deleted it"

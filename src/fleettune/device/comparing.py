@@ -128,7 +128,7 @@ class Comparer:
             if not reply.HasField("ticket"):
                 break
             try:
-                return self._measurer.measure(reply.ticket, 0, examples)
+                return self._measurer.measure(reply.ticket, examples)[0]
             except (Refused, TryAgain) as failure:
                 if isinstance(failure, Refused) and failure.reason == Reason.BYTE_CAP:
                     raise

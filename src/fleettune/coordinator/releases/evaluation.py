@@ -12,11 +12,17 @@ from fleettune.wire import fleet_pb2 as pb
 LIFETIME_S = 900.0
 
 
-def evaluation_ticket(context: Context, view: FleetView, device: str, versions: Sequence[Version]) -> pb.Sealed | None:
-    """A ticket to measure versions, or None while there is no split server."""
+def evaluation_ticket(
+    context: Context, view: FleetView, device: str, versions: Sequence[Version], among: tuple[float, float] = (0, 1)
+) -> pb.Sealed | None:
+    """A ticket to measure versions, or None while there is no split server.
+
+    Its server is drawn from `among` them: (0, 0.5) is the first half, by their names.
+    """
     if not view.servers:
         return None
-    server, rank = random.choice(view.servers), context.recipe.version_rank
+    place = int(random.uniform(*among) * len(view.servers))
+    server, rank = view.servers[place % len(view.servers)], context.recipe.version_rank
     ticket = pb.EvaluationTicket(
         device=device,
         versions=[

@@ -1,6 +1,7 @@
 """Answers devices that offer to vote on a night's last version: wait, here is a ticket, or there is no need."""
 
 import math
+import random
 from collections.abc import Awaitable, Callable, Sequence
 
 from fleettune.coordinator.fleet_view import FleetView
@@ -17,6 +18,8 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 HIGHEST_LOSS = 100_000.0
 LONGEST_WAIT_S = 20.0
+ANYWHERE = 0.5
+"""The share of voters' later tickets that are for any server, since their cluster's own may be full or out of reach."""
 
 
 class MeasurementService:
@@ -49,7 +52,7 @@ class MeasurementService:
                 continue
             elif is_merging:
                 reply.call_again_s = min(wait_s, 1.0)
-            elif ticket := evaluation_ticket(self._context, self._view, name, versions):
+            elif ticket := evaluation_ticket(self._context, self._view, name, versions, self._among(name, cluster)):
                 if name not in cluster.measuring.tickets:
                     await self._propose(VoterTicket(title, this.number, cluster.head.weights, name))
                 reply.ticket.CopyFrom(ticket)
@@ -59,6 +62,12 @@ class MeasurementService:
             else:
                 reply.call_again_s = wait_s
         return reply
+
+    def _among(self, name: str, cluster: Cluster) -> tuple[float, float]:
+        assert cluster.measuring
+        if name in cluster.measuring.tickets and random.random() < ANYWHERE:
+            return 0, 1
+        return share_of_servers(self._ledger.state, cluster)
 
     async def _record(self, name: str, device: Device, request: pb.MeasureRequest, cluster: Cluster) -> None:
         fresh = cluster.fresh_nights(request.round)
@@ -92,6 +101,16 @@ class MeasurementService:
             raise TryAgain(f"the store is unavailable: {error}") from None
         finally:
             self._recording.remove(record.device)
+
+
+def share_of_servers(state: State, cluster: Cluster) -> tuple[float, float]:
+    """Returns the part of the split servers at which a cluster's voters measure, by its share of the missing votes.
+
+    So each server reads and prepares the versions of few clusters, and not of all.
+    """
+    awaited = [len(each.measuring.awaited) if each.measuring else 0 for each in state.clusters.values()]
+    own = next(index for index, each in enumerate(state.clusters.values()) if each is cluster)
+    return sum(awaited[:own]) / sum(awaited), sum(awaited[: own + 1]) / sum(awaited)
 
 
 def of_passed_nights(state: State, held: Sequence[pb.HeldBack]) -> list[pb.HeldBack]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from typing import NoReturn
 
@@ -24,20 +25,23 @@ LOOK_EVERY_S = 0.25
 CALL_S = 3 * LONGEST_WAIT_S
 """Voters call until they have a ticket. Once none has come for so long, the rest are taken not to be coming."""
 LEAST_S = 10.0
-"""What voters get even if the window ends sooner."""
+"""What voters get even if the window ends sooner: from the first ticket, and again from each vote."""
 
 
-def deadline(measuring: Measuring, began_at: float, ends_at: float, measure_s: float, votes_decide: bool) -> float:
+def deadline(
+    measuring: Measuring, *, began_at: float, voted_at: float, ends_at: float, measure_s: float, votes_decide: bool
+) -> float:
     """Returns when the verdict comes at the latest: `measure_s` after the first ticket, and within the window.
 
-    If an outage has used up the window, votes that decide get all of `measure_s`.
+    Votes that decide go on past the window while they keep coming, the last at `voted_at`. If an outage has used up
+    the window, they get all of `measure_s`.
     """
     start = min(measuring.tickets.values(), default=began_at)
     if not votes_decide:
         return min(start + measure_s, ends_at - 1)
     if start >= ends_at:
         return start + measure_s
-    return min(start + measure_s, max(ends_at - 1, start + LEAST_S))
+    return min(start + measure_s, max(ends_at - 1, max(start, voted_at) + LEAST_S))
 
 
 def still_expected(state: State, measuring: Measuring, began_at: float, now: float) -> list[str]:
@@ -47,6 +51,11 @@ def still_expected(state: State, measuring: Measuring, began_at: float, now: flo
     everywhere = [each.measuring for each in state.clusters.values() if each.measuring]
     busy = {device for each in everywhere for device in each.awaited if device in each.tickets}
     return [device for device in measuring.awaited if device in busy]
+
+
+def _votes_in(state: State) -> int:
+    """Of all clusters that await a verdict, since their voters queue at the same servers."""
+    return sum(len(each.measuring.reports) for each in state.clusters.values() if each.measuring)
 
 
 async def review_nights(
@@ -70,6 +79,7 @@ async def review_nights(
             return is_same and leads()
 
         began_at, judged, counted = ledger.now(), subject(), None
+        votes, voted_at = _votes_in(state), -math.inf
         try:
             by_set = await evaluation_sets.judge(name)
             votes_decide = by_set in (None, UNUSABLE_SET)
@@ -78,7 +88,18 @@ async def review_nights(
                 now, sequence = ledger.now(), state.sequence
                 if not is_wanted():
                     return
-                if now >= deadline(measuring, began_at, state.round.ends_at, measure_s, votes_decide):
+                if _votes_in(state) > votes:
+                    voted_at = now
+                votes = _votes_in(state)
+                latest = deadline(
+                    measuring,
+                    began_at=began_at,
+                    voted_at=voted_at,
+                    ends_at=state.round.ends_at,
+                    measure_s=measure_s,
+                    votes_decide=votes_decide,
+                )
+                if now >= latest:
                     break
                 to_count = Votes.of(state, name), still_expected(state, measuring, began_at, now)
                 if to_count != counted and not await asyncio.to_thread(judging.could_change, *to_count):

@@ -35,6 +35,7 @@ def losses_under(
 
     Examples share a round trip while they fit in `max_positions`. `counts` limits each version to its first so many.
     Each loss goes into `known` as it comes, so that a try with the next ticket goes on where this one stopped.
+    Hang up afterwards: the device has no slot, so its connection is one of the server's few spare ones.
     """
     ticket, losses = pb.EvaluationTicket.FromString(sealed.body), {} if known is None else known
 
@@ -69,10 +70,7 @@ def losses_under(
         sums = np.add.reduceat([half.losses(prediction) * batch.scored_A, batch.scored_A], starts, axis=1)
         return (sums[0] / sums[1]).tolist()
 
-    try:
-        return [under(version, examples[:count]) for version, count in zip_longest(ticket.versions, counts)]
-    finally:
-        link.hang_up("split")  # it holds no slot, so a connection that it kept would be one of a few spare ones
+    return [under(version, examples[:count]) for version, count in zip_longest(ticket.versions, counts)]
 
 
 def _batches(examples: Sequence[Tokens], max_positions: int) -> Iterator[Batch]:

@@ -78,8 +78,17 @@ class Measurer:
         losses = self._folder.memo().losses.get(sha256, {})
         return np.array([losses.get(each.key, np.nan) for each in examples])
 
-    def measure(self, sealed: pb.Sealed, index: int, examples: Sequence[Example]) -> np.ndarray:
-        """The same, under one of a ticket's versions. Raises `Refused` or `TryAgain` if it cannot go on."""
+    def measure(self, sealed: pb.Sealed, *examples: Sequence[Example]) -> list[np.ndarray]:
+        """Returns the losses of some examples under each of a ticket's versions, which it measures on one connection.
+
+        Raises `Refused` or `TryAgain` if it cannot go on.
+        """
+        try:
+            return [self._measure_one(sealed, index, which) for index, which in enumerate(examples)]
+        finally:
+            self._link.hang_up("split")
+
+    def _measure_one(self, sealed: pb.Sealed, index: int, examples: Sequence[Example]) -> np.ndarray:
         ticket = pb.EvaluationTicket.FromString(sealed.body)
         version = ticket.versions[index]
         losses = self._folder.memo().losses.get(sha256 := version.weights[-64:], {})
@@ -134,9 +143,7 @@ def vote(servers: Servers, measurer: Measurer, disk: Disk, night: int, limits: L
         request.cluster = reply.cluster
         request.version = pb.EvaluationTicket.FromString(reply.ticket.body).versions[0].number
         try:
-            new_E, before_E, base_F = (
-                measurer.measure(reply.ticket, index, which) for index, which in enumerate((examples, examples, fresh))
-            )
+            new_E, before_E, base_F = measurer.measure(reply.ticket, examples, examples, fresh)
         except (Refused, TryAgain) as failure:
             log.debug("could not measure version %d: %s", request.version, failure)
             if not (isinstance(failure, Refused) and failure.reason == Reason.BYTE_CAP):  # which it is awaited to say
