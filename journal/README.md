@@ -109,6 +109,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Large fleets](large-fleets.md): what broke at 32,000 and 40,000 devices.
 - [100,000 devices](hundred-thousand.md): what grows with the fleet, a crowd taken for latecomers, and a night whose aggregators jammed.
 - [Scaling](scaling.md): four causes of one tail, and an owner that fell behind.
+- [One cut for the fleet](choosing-the-cut.md): why devices do not each have their own, and how `plan` chooses it.
 - [Predicting a night](plan.md): two fitted models of a night, and why four plain limits replaced them.
 - [A flood](flood-benchmark.md): twelve thousand devices in one second.
 - [A year](a-year.md): trimming the ledger, where its old records go, and ten times the fleet.

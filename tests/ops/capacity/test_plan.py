@@ -111,3 +111,9 @@ def test_a_plan_with_epsilon_says_whether_the_fleet_can_afford_it():
 def test_a_fleet_has_only_the_kinds_of_device_that_were_counted():
     assert plan("--tablets", 3, "--examples", 300)["tokens"] == pytest.approx(3 * 300 * 80)
     assert "too few" in said("--scanners", 3, "--examples", 300, "--epsilon", 4)
+
+
+def test_it_gives_the_bytes_that_a_real_scanner_moved_at_1b():
+    """`benchmarks.speed.real_size` counted them on the sockets of one that trained 240 examples in two legs."""
+    scanner = plan("--model", "1b", "--gpu", "--examples", 240)["kinds"]["scanner"]
+    assert scanner["legs"] == 2 and scanner["bytes"] == pytest.approx(457e6 * 240 / 3000, rel=0.05)

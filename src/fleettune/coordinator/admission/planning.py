@@ -49,10 +49,13 @@ class Planner:
         plan = Plan(self.recipe.cut, size.rank, batch, positions, int(self.codec), "the most that its memory allows")
         if self.codec in (Codec.INT8, Codec.INT4) and is_slow:
             return Plan(plan.cut, plan.rank, batch, positions, Codec.INT4, "light, as it is slow", SKIPS)
-        is_costly = self._bytes_an_example(backlog) > 1000 * self.light_above_kb
-        if self.codec == Codec.INT8 and is_costly and kind not in self.wide_links:
+        if self.codec == Codec.INT8 and self.is_costly(backlog) and kind not in self.wide_links:
             return Plan(plan.cut, plan.rank, batch, positions, Codec.INT4, "light, to spare its link", SKIPS)
         return plan
+
+    def is_costly(self, backlog: pb.Backlog) -> bool:
+        """Whether its mean example would move so many bytes that a link is to be spared."""
+        return self._bytes_an_example(backlog) > 1000 * self.light_above_kb
 
     def largest_pass(self, memory_bytes: int, backlog: pb.Backlog, fitting_answers: float = 0.0) -> float:
         """The most examples of the device's mean length that one pass can have, in that memory and by its deadline.
