@@ -90,7 +90,6 @@ def test_a_cluster_whose_founders_noise_misled_it_keeps_other_work_out_once_it_h
     assert fleet.night({"van0": chatting(120)}).trained == {("chat", "c2"): 120}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1870: no device weighs the copy before it is stored")
 def test_a_lone_device_trains_on_when_only_the_stored_copy_of_its_centre_is_left(monkeypatch):
     monkeypatch.setattr(fleets, "noised", lambda examples, *_: noised(examples, 24473))
     (fleet := Fleet()).night({"van": [("sum", each) for each in sums(40)]})

@@ -27,11 +27,16 @@ _decode = msgspec.msgpack.Decoder(dict[bytes, bytes]).decode
 
 
 def noisier(centre: bytes) -> bytes:
-    """With as much noise again. The centre seeds it, so only one who has that can take it off, or draw it twice."""
+    """With as much noise again. The centre seeds it, so only one who has that can take it off, or draw it twice.
+
+    The one value that tells labels from free text is kept as its founders have weighed it. More noise there could
+    turn the copy into another kind of task's, which would refuse its own.
+    """
     mean_D, blur = wire.decode_centres([centre])[0], float(wire.blurs([centre])[0])
     noise_D = np.sqrt(blur / wire.FORM.stop) * wire.noise(1) / wire.noise(1)[0]
     rest = slice(wire.LABELS.stop, None)  # which has less noise from many examples. The pairing is mostly noise.
     noise_D[rest] = noise_D[rest].clip(max=mean_D[wire.PAIRING].std())
+    noise_D[wire.REPEATS] = 0
     dice = np.random.default_rng(int.from_bytes(hashlib.sha256(b"noise" + centre).digest()))
     return wire.encode_centre(dice.normal(mean_D, noise_D), 2 * blur) if mean_D.any() else centre
 
