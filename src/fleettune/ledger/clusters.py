@@ -15,6 +15,8 @@ def regroup(state: State, record: Regroup) -> str | None:
     state.grouping += bool(record.kept or record.founded or record.proposed != state.proposed)
     state.proposed, state.counted = record.proposed, max(state.counted, record.counted)
     state.is_checking = record.is_check
+    for name in state.devices.keys() & record.missed:
+        state.devices[name].has_missed_census = True
     for name, centres in record.kept.items():
         state.clusters[name].centres = centres
     for new in record.founded:

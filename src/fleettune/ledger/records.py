@@ -263,6 +263,8 @@ class Regroup(Record, frozen=True):
     """If it ends a census: the number of the ledger's last record when that began."""
     is_check: bool = False
     """Whether devices are to weigh the proposed centres by the answers that they share with them."""
+    missed: list[str] = []
+    """If it ends a census: the strays that it did not hear, and that may ask for another."""
 
 
 class Start(msgspec.Struct, frozen=True, array_like=True):

@@ -242,6 +242,7 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
             chosen.first_chosen_in = record.round
     if not (record.unlike_clusters and device.stray_since > state.round.opened_in):  # or it has had its census
         device.stray_since = state.number if record.is_stray else 0
+        device.has_missed_census = False
     state.latest_stray = max(state.latest_stray, device.stray_since)
     return None
 

@@ -218,6 +218,8 @@ class Device(Struct, gc=False):
     """Its latest report in this round."""
     stray_since: int = 0
     """The number of the record by which it last asked for a census, or 0 if it has gone on since."""
+    has_missed_census: bool = False
+    """Whether that census ended without hearing it, so that it may ask for another."""
     leg: int | None = None
     strikes: int = 0
     """Refused updates in a row."""

@@ -277,7 +277,8 @@ class CheckInService:
         if self._settings.discover_tasks is False:
             request.is_stray = request.is_surely_stray = False
         may_come = clustering.may_founders_come(state, view.census, self._settings.close_at_share)
-        is_first, why = clustering.is_first_call(request), clustering.why_wait(request, device, state, may_come, now)
+        is_first = clustering.is_first_call(request, device)
+        why = clustering.why_wait(request, device, state, may_come, now)
         request.is_stray = bool(why)
         if not why:
             return None

@@ -124,9 +124,9 @@ def is_census_due(state: State) -> bool:
     return state.latest_stray > max(state.counted, state.round.opened_in)
 
 
-def is_first_call(request: pb.CheckInRequest) -> bool:
-    """Whether it asks for a census for these examples, and has not before."""
-    return request.is_stray and not request.has_waited
+def is_first_call(request: pb.CheckInRequest, device: Device) -> bool:
+    """Whether it asks for a census for these examples, and none has heard it."""
+    return request.is_stray and (device.has_missed_census or not request.has_waited)
 
 
 def why_wait(
@@ -135,7 +135,7 @@ def why_wait(
     """What its next examples must wait for, if anything. No wait outlasts the time in which they could be trained."""
     if request.backlog.total == request.backlog.position or now >= state.round.last_call:
         return None
-    if not state.centres or is_first_call(request) or (request.is_stray and awaits_census(state, device)):
+    if not state.centres or is_first_call(request, device) or (request.is_stray and awaits_census(state, device)):
         return FOR_CENSUS
     may_be_founded = request.is_stray and request.is_surely_stray  # one that only lacks a task's labels asks for none
     return FOR_FOUNDERS if may_be_founded and (may_founders_come or is_census_due(state)) else None

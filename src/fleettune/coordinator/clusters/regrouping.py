@@ -100,6 +100,8 @@ class Regrouper:
         self._discover_tasks, self._night, self._foundings = discover_tasks, 0, Counter[str]()
         self._silent: dict[str, int] = {}
         """The strays that missed a hearing, each with its `stray_since`. No later one waits for them."""
+        self._missed: set[str] = set()
+        """Those that have been allowed to ask again tonight. Each may once, or it could keep the round open."""
         self._weighed: Set[bytes] = frozenset()
         """The fingerprints for which a census has founded nothing, among these clusters on this night."""
         self._among: object = None
@@ -109,12 +111,15 @@ class Regrouper:
         """Takes a census one step further, or begins one. Set `census` to None if the record does not land."""
         if state.round.number != self._night:
             self._night, self._foundings, self._silent, self.census = state.round.number, Counter(), {}, None
+            self._missed = set()
         if self._among != (among := (self._night, [*state.centres])):
             self._among, self._weighed = among, frozenset()
         if not self.census:
             if retirement := _retirement(state):
                 return retirement
             strays = {name for name, each in state.devices.items() if each.stray_since > state.round.opened_in}
+            if any(state.devices[name].stray_since != self._silent[name] for name in strays & self._silent.keys()):
+                self._silent = {}  # one is back, and those that it needs for a quorum may be too
             self.census = _Census(state.number, strays, now + HEARING_S, now + state.round.window_s / 10)
         census, heard = self.census, {name: each for name, each in reports.items() if each.grouping == state.grouping}
         since = {name: state.devices[name].stray_since for name in census.strays if name not in heard}
@@ -158,7 +163,9 @@ class Regrouper:
         self._weighed = frozenset() if record.founded else (self._weighed | census.fingerprints) - unheard
         if not (is_awaited or record.founded or state.proposed):
             return None
-        return replace(record, counted=census.began_in)
+        missed = sorted(since.keys() - self._missed)
+        self._missed.update(missed)
+        return replace(record, counted=census.began_in, missed=missed)
 
 
 def _is_rehearsing(state: State, name: str, now: float) -> bool:
