@@ -94,6 +94,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Whole numbers](whole-numbers.md): narrow products for processors that have only AVX2.
 - [One fast path](one-fast-path.md): int8 primitives for every model, against PyTorch and Flower; shared text.
 - [Mixers](mixers.md): LFM2 and Qwen 3.5, a chunked delta rule that passes no state between examples, and Intel's matrix unit.
+- [Fine products](fine-products.md): why int8 put a random Qwen 3.5's gradient far off, and what twice the bits cost.
 - [Around the step](around-the-step.md): Python, the allocator and handshakes, and a whole night's speed.
 - [Real size](real-size.md): a scanner's memory and bytes at 1B, int4, and why steps do not overlap.
 - [Many passes in one product](many-passes.md): small passes at the cost of full ones, each scaled apart; folding the factors.

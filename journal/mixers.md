@@ -40,7 +40,7 @@ and fetches rows by index, with a row of zeros for what lies outside an example.
 
 The leakage lab had made this very mistake. Its eavesdropper tried many candidate tokens in one sequence, apart only by an attention mask, which these mixers ignore.
 It now tries them as examples that share a prefix, and rebuilds every prompt token at a cut of 1, on small random models of both.
-With LFM2 at that cut, an activation depends on only the last three tokens. The manual says so.
+With LFM2 at that cut, an activation depends on only the last three tokens, so [it is now refused](bugs/2360-lfm2-sent-a-fixed-code-for-three-tokens.md).
 
 ## The delta rule
 
@@ -104,7 +104,7 @@ In float32 the gradient was within 6e-6 of PEFT's at once. In int8 it was 21 to 
 
 A random head forgets at once, so its output is nearly one value times the product of a query and a key. That is often near zero, and the head's norm then divides by it.
 So the table's rows, which int8 and bfloat16 must pass, were given a high epsilon and the usual three layers. The published epsilon is tested in float32, with slow and fast heads.
-Whether a trained Qwen 3.5 is as sensitive is not known. If its nights learn badly, try `FLEETTUNE_FLOAT32=1` first.
+That eased the test, and was undone: [fine products](fine-products.md) now meet the bound at the published epsilon.
 
 ## Against PEFT, and the matrix unit
 

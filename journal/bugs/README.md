@@ -819,3 +819,4 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2301 | [A device whose link had stalled was never timed again](2301-a-device-whose-link-stalled-was-never-timed-again.md) | mended |
 | 2302 | [The least slow device spent the whole budget](2302-the-least-slow-device-spent-the-whole-budget.md) | mended |
 | 2303 | [A replay was counted short, and the audit called that a breach](2303-a-replay-was-counted-short.md) | mended |
+| 2360 | [At the usual cut, an LFM2 device sent a fixed code for each three tokens](2360-lfm2-sent-a-fixed-code-for-three-tokens.md) | mended |
