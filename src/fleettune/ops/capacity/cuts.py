@@ -6,7 +6,7 @@ A fleet has one cut, and not one for each device (journal/choosing-the-cut.md).
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
-from fleettune.device.limits import _RESERVE as RESERVE
+from fleettune.device.limits import bytes_for_work
 from fleettune.ops.capacity.device_night import TooSmall, carries_whole_passes, device_night, has_costly_task
 from fleettune.ops.capacity.limits import LONG_DAY, Projection, project
 from fleettune.ops.capacity.workload import Devices, Site, Work
@@ -95,7 +95,7 @@ def _obstacle(group: Devices, work: Work, site: Site) -> str:
         if night.own_s > DEVICE_WINDOW_SHARE * site.window_s:
             return f"needs {duration(night.own_s)}{doing}, which is over half of the window"
         spent = night.bytes / night.share_in_window + night.release_bytes
-        if group.bytes_a_night and spent > (1 - RESERVE) * group.bytes_a_night:
-            needed_mb, cap_mb = spent / (1 - RESERVE) / 2**20, group.bytes_a_night / 2**20
+        if group.bytes_a_night and spent > bytes_for_work(group.bytes_a_night):
+            needed_mb, cap_mb = spent * spent / bytes_for_work(spent) / 2**20, group.bytes_a_night / 2**20
             return f"needs a cap of {needed_mb:,.1f} MB{doing}, and has {cap_mb:,g}"
     return ""
