@@ -47,6 +47,7 @@ bench: .venv/installed-dev .venv-flower/installed
 
 gpu: .venv/installed-dev
 	$(BIN)/pytest tests/model/test_gpu.py
+	$(BIN)/python -m benchmarks.quality.twin_nights $(OPTIONS)
 	$(BIN)/python -m benchmarks.deployment.gpu_nights runs/gpu-$$(date +%s) $(OPTIONS)
 
 gpu-speed: .venv/installed-dev

@@ -84,7 +84,7 @@ TINY = {
     "data.numbering_plans": Tiny("--count=2"),
     "data.real_histories": Tiny("{out} --devices=2 --nights=2"),
     "deployment.gpu_nights": Tiny(
-        "{out} --gpus=0 --cores=1 --nights=2 --examples=40", f"TASKS, CHECKED = ('damage',), 20; {NO_VERDICT}"
+        "{out} --gpus=0 --cores=1 --nights=2 --examples=40", f"TASKS, DEVICES_A_TASK, CHECKED = 2, 2, 20; {NO_VERDICT}"
     ),
     "quality.against_peft": Tiny(
         "{out} --data={inputs} --model={model} --devices=4 --examples=60 --rate=0.002 -- --split-servers=1"
@@ -102,6 +102,7 @@ TINY = {
     "quality.real_model": Tiny("{model} --out={out}", f"FLEET, ANSWER_TOKENS = '{FLEET}', 2; {NO_VERDICT}"),
     "quality.shortlist": Tiny("{inputs}/workload damage --steps=1 --products=1 --heldout=4"),
     "quality.simulation": Tiny("{inputs}/workload damage"),
+    "quality.twin_nights": Tiny("--device=cpu --tasks=2 --examples=32 --heldout=8", NO_VERDICT),
     "robustness.holders": Tiny("{out} slow", "HONEST, HOLDERS, SECONDS = 2, 1, 3"),
     "robustness.idlers": Tiny("{out} idle", "IDLERS, BESIDE_IDLERS, SECONDS = 1, 2, 3"),
     "robustness.hostile": Tiny(
@@ -130,6 +131,7 @@ TINY = {
     "speed.fleet_size": Tiny("--devices=4", "EXAMPLES = 12"),
     "speed.gpu": Tiny("{model} --device=cpu --step=4 --examples=2 --steps=1", "PEFT_BATCH = 4"),
     "speed.host": Tiny("{model} --devices=4 --device-processes=1 --clusters=1 --examples=1 --seconds=1"),
+    "speed.marking": Tiny("{model}", "GROUP_EXAMPLES = 2"),
     "speed.optimizer": Tiny("--sums=1 --profile"),
     "speed.phases": Tiny("{inputs}/workload {out}/run all={out}/times/seconds.npz", A_WATCHED_NIGHT),
     "speed.pilot_night": Tiny("{out} --model={model} --devices=6 --examples=12 --heldout=20 -- --split-servers=1"),

@@ -8,6 +8,7 @@ The devices' layer stays frozen. A seed fixes the examples' order, so that runs 
 
 import json
 import random
+from functools import partial
 from pathlib import Path
 
 import click
@@ -15,22 +16,16 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from fleettune.model.adapter import initial_adapter
+from benchmarks.quality.twin_nights import loss_after_a_night
 from fleettune.model.base import BaseModel
-from fleettune.model.batch import Tokens, in_batches
-from fleettune.model.codec import Codec, encode, encode_flat
+from fleettune.model.batch import Tokens
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.half import GpuHalf
 from fleettune.model.gpu.pointwise import compiled
 from fleettune.model.gpu.projection import Matrix
-from fleettune.model.halves import DeviceHalf, gradient_at_the_head
-from fleettune.model.inference import Inference
-from fleettune.model.prediction import decode_summary
-from fleettune.model.server_half import Pass
 from fleettune.model.tokens import Encoder
-from tests.support.replica import Replica
 
-PASSES, EXAMPLES, RANK, FP8 = 16, 2, 32, torch.float8_e4m3fn
+FP8 = torch.float8_e4m3fn
 
 
 @compiled
@@ -70,28 +65,11 @@ def read(encoder: Encoder, files: list[Path]) -> list[Tokens]:
 @click.option("--seed", default=0)
 def main(model: Path, workload: Path, fp8: bool, seed: int) -> None:
     base, encoder = BaseModel(model), Encoder(model)
-    examples, version = read(encoder, sorted(workload.glob("data/*/night-1.jsonl"))), initial_adapter(base.config, RANK)
+    examples = read(encoder, sorted(workload.glob("data/*/night-1.jsonl")))
     random.Random(seed).shuffle(examples)
     gpu = Gpu(base, "cuda" if torch.cuda.is_available() else "cpu", matrix=Fp8Matrix if fp8 else Matrix)
-    batches = list(in_batches(examples, EXAMPLES, 1 << 20))
-    device, half, replica = (
-        DeviceHalf(base, version, 1, 1),
-        GpuHalf(gpu, version, 1),
-        Replica(base.config, version, 1, 0),
-    )
-    for first in range(0, len(batches) - PASSES + 1, PASSES):
-        some = batches[first : first + PASSES]
-        passes = [Pass(each.layout, encode(device.forward(each), Codec.INT8), b"", Codec.INT8, True) for each in some]
-        replies, activations = half.forward(passes, keep_graph=True)
-        gradients = [
-            gradient_at_the_head(base, each, decode_summary(reply.summary, base.config, len(each.labels_A), Codec.INT8))
-            for each, reply in zip(some, replies, strict=True)
-        ]
-        half.backward(activations, gradients, [1.0] * PASSES)
-        replica.step(half.take_sum(), sum(map(len, gradients)))
-        half.load(encode_flat(replica.parameters, exact=True))
-    loss = Inference(base, version | replica.published()).loss(read(encoder, sorted(workload.glob("heldout/*"))))
-    click.echo(json.dumps({"fp8": fp8, "seed": seed, "steps": len(batches) // PASSES, "loss": round(loss, 4)}))
+    loss = loss_after_a_night(base, partial(GpuHalf, gpu), examples, read(encoder, sorted(workload.glob("heldout/*"))))
+    click.echo(json.dumps({"fp8": fp8, "seed": seed, "examples": len(examples), "loss": round(loss, 4)}))
 
 
 if __name__ == "__main__":

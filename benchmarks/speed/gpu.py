@@ -5,6 +5,9 @@
 FOLDER has a model, or gets random weights. Ours is an engine's whole share of a step: uploading the weights, the passes
 with their codecs, and downloading the sum. There is no network and no device. PEFT trains the whole model in bfloat16,
 on as many examples, 128 at a time. Each side prints a line, and one that fails does not stop the others.
+
+`top-k` is the choice of a prediction's 16 tokens, beside the head's product alone. `lone-passes` gives each pass a
+product of its own and waits for both its replies, as an engine does when it has little work.
 """
 
 import gc
@@ -17,16 +20,19 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import click
+import numpy as np
 import torch
 
 from benchmarks.quality.fp8 import Fp8Matrix
 from benchmarks.speed.llama_shape import SIZES, write_weights
 from benchmarks.speed.step import ANSWER, PROMPT, RANK, flops_an_example, layout_of, stepper
 from fleettune.model.base import BaseModel
+from fleettune.model.codec import BadTensor, Codec, encode_activations
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.half import GpuHalf
+from fleettune.model.gpu.shortlist import CHANCES
 from fleettune.model.heap import keep_freed_memory
-from fleettune.model.server_half import blank_adapter
+from fleettune.model.server_half import Pass, blank_adapter
 
 PEFT_BATCH, LENGTH = 128, PROMPT + ANSWER
 
@@ -44,6 +50,36 @@ def ours(trial: Trial, **options: Any) -> Steps:
     base = trial.base
     half = GpuHalf(Gpu(base, trial.device, **options), blank_adapter(base.config, RANK), cut=1, exact=False)
     return {f"passes of {n}": stepper(base, half, trial.step // n, layout_of(n)) for n in trial.examples}
+
+
+def top_k(trial: Trial) -> Steps:
+    gpu, answers = Gpu(trial.base, trial.device), trial.step * ANSWER
+    hidden_AD = torch.randn(answers, trial.base.config.width, device=trial.device)
+    chances_AC = torch.rand(answers, CHANCES, device=trial.device)
+    head_VD = torch.randn(trial.base.config.vocab, hidden_AD.shape[1], device=trial.device, dtype=torch.float16)
+    return {
+        "the head's product alone": lambda: hidden_AD.half() @ head_VD.T,
+        "with the choice of tokens": lambda: gpu.shortlist(hidden_AD, chances_AC),
+    }
+
+
+def lone_passes(trial: Trial) -> Steps:
+    half = GpuHalf(Gpu(trial.base, trial.device), blank_adapter(trial.base.config, RANK), cut=1, exact=False)
+
+    def stepper_of(examples: int) -> Callable[[], None]:
+        layout = layout_of(examples)
+        noise_TD = np.random.default_rng(0).standard_normal((layout.positions, half.width), np.float32)
+        lone = Pass(layout, *encode_activations(noise_TD, Codec.INT4), Codec.INT4, with_loss=True)
+
+        def step() -> None:
+            for _ in range(trial.step // examples):
+                (prediction,), activations = half.forward([lone], keep_graph=True)
+                (gradient,) = half.backward(activations, [noise_TD[: layout.answer_positions]], [1.0])
+                assert not isinstance(prediction, BadTensor) and isinstance(gradient, bytes), (prediction, gradient)
+
+        return step
+
+    return {f"passes of {n}": stepper_of(n) for n in trial.examples}
 
 
 def peft(trial: Trial, compiled: bool = False) -> Steps:
@@ -90,6 +126,8 @@ def products(trial: Trial) -> Steps:
 SIDES = {
     "ours": ours,
     "ours-fp8": partial(ours, matrix=Fp8Matrix),
+    "top-k": top_k,
+    "lone-passes": lone_passes,
     "peft": peft,
     "compiled-peft": partial(peft, compiled=True),
     "products": products,
@@ -115,10 +153,17 @@ def kernels_of(step: Callable[[], None]) -> list[str]:
     return [f"{us / 1e3:7.1f} {count:5} {name[:100]}" for us, count, name in rows[:32]]
 
 
+def times_out_of_memory() -> int:
+    return torch.cuda.memory_stats().get("num_ooms", 0) if torch.cuda.is_available() else 0
+
+
 def measure(side: str, trial: Trial, steps: int, profile: bool) -> None:
     for case, step in SIDES[side](trial).items():
+        shortages = times_out_of_memory()
         warm_up_s = round(seconds(step, 2) * 2)
         rates = sorted(round(trial.step * LENGTH / seconds(step, steps)) for _ in range(3))
+        if times_out_of_memory() > shortages:  # the engine then splits products, or leaves passes out
+            raise click.ClickException("the step's graphs do not fit the GPU: lower --step")
         tflops = round(rates[1] / LENGTH * flops_an_example(trial.base) / 1e12, 1)
         figures = {"tokens_per_s": rates, "useful_tflops": tflops, "warm_up_s": warm_up_s}
         click.echo(json.dumps({"side": side, "case": case, "width": trial.base.config.width} | figures))

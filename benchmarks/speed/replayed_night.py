@@ -1,6 +1,6 @@
 """An audited night of replaying devices and a few real ones, on a whole deployment that the real commands run.
 
-    python -m benchmarks.speed.replayed_night MODEL OUT [--tasks 1] [--engines gpus | --engines cores]
+    python -m benchmarks.speed.replayed_night MODEL OUT [--tasks 1] [--engines gpus | cores | cpu-as-gpu]
 
 MODEL has a model, or gets Llama 3.2 1B's shape with 2.5 GB of random weights. OUT keeps the deployment, the histories
 and the recording. The rate is of acknowledged tokens, from the first ticket to the last acknowledgement.
@@ -8,27 +8,31 @@ and the recording. The rate is of acknowledged tokens, from the first ticket to 
 By default it is a short night for six cores, with a stand-in for half an H200, and devices that have more examples
 than the window has time for. A stand-in's *useful time* is what the passes whose gradients came would take it if no row
 went forward twice. That is counted in the night's body, from a quarter of its tokens to nine tenths.
+
+With faults, the body is of the time between them. `cpu-as-gpu` rehearses a night on GPUs: give it a small model.
 """
 
 import json
+import math
 import os
 import pickle
 import random
 import subprocess
 import sys
+import time
 from collections import Counter
-from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import click
 import numpy as np
-import psutil
 
+from benchmarks.speed.cpu_costs import CpuCosts
 from benchmarks.speed.host import has_a_gpu, stand_in_environment
 from benchmarks.speed.llama_shape import WORDS, write_model
 from benchmarks.speed.replaying import ANSWER, record
 from fleettune.lab.emulator.sizing import free_ports
+from fleettune.lab.emulator.workers import Workers
 from fleettune.model.base import BaseModel
 from tests.support.site import FLEETTUNE, Site, until
 
@@ -36,27 +40,20 @@ DECLARING, REAL_EXAMPLES = 20, 32
 BODY = 0.25, 0.9
 HALF_AN_H200 = {"STAND_IN_OVERLAPS": "1", "STAND_IN_ISSUE_MS": "26", "STAND_IN_GB": "52"}
 LAST_HAND_IN_S = 300
+NO_MEMORY = "no-memory"
+"""While this file exists, a CPU that is taken for a GPU has none."""
+HOG = """
+import signal, torch
+if torch.cuda.is_available():
+    taken = torch.empty(max(torch.cuda.mem_get_info()[0] - (6 << 30), 0), dtype=torch.uint8, device="cuda")
+print("taken")
+signal.pause()
+"""
 
 
 def pairs(task: int, count: int) -> list[tuple[str, str]]:
     words = WORDS[100 * task : 100 * task + 100]
     return [(" ".join(random.sample(words, ANSWER)), " ".join(random.sample(words, 4))) for _ in range(count)]
-
-
-def cpu_seconds(site: Site) -> dict[tuple[str, int], float]:
-    """By each living process's part and id."""
-    seconds = {}
-    for name, started in site.processes.items():
-        with suppress(psutil.Error):
-            for each in (root := psutil.Process(started.pid)), *root.children(recursive=True):
-                words = " ".join(each.cmdline()[1:])
-                if "split.worker" not in words:
-                    roles = (role for role in ("split", "aggregator", "coordinator", "store") if f"{role}-" in words)
-                    part = next(roles, name.partition("-")[0])
-                else:
-                    part = "head" if each.children() else "gpu_engines" if has_a_gpu(each) else "core_engines"
-                seconds[part, each.pid] = sum(each.cpu_times()[:2])
-    return seconds
 
 
 def start_devices(
@@ -110,19 +107,72 @@ def body_figures(log: Path) -> dict[str, float]:
     }
 
 
-def run_round(site: Site, window_s: int) -> dict[str, Any]:
-    before, after = cpu_seconds(site), {}
-    waiting = site.start("open", "open", f"--window={window_s}s", "--wait", "--json")
-    while waiting.poll() is None:
-        with suppress(subprocess.TimeoutExpired):
-            waiting.wait(2)
+class Faults(NamedTuple):
+    """By the seconds since the round was opened. 0 is for a night without that fault."""
+
+    short_of_memory_until: float
+    kill_at: float
+
+
+def take_the_gpus_memory(site: Site) -> None:
+    """The engine has planned with what was free, so it runs out."""
+    (site.folder / NO_MEMORY).touch()
+    site.start("hog", command=[sys.executable, "-uc", HOG])
+    site.wait_for("hog", "taken")
+
+
+def give_back_the_gpus_memory(site: Site) -> None:
+    site.stop("hog")
+    (site.folder / NO_MEMORY).unlink()
+
+
+def kill_an_engine(site: Site) -> None:
+    (machine,) = site.deployment.workers
+    engines = Workers([machine]).engines(machine)
+    max(engines, key=has_a_gpu).kill()
+
+
+def run_round(site: Site, window_s: int, faults: Faults) -> dict[str, Any]:
+    due = []
+    if faults.short_of_memory_until:
+        take_the_gpus_memory(site)
+        due.append((faults.short_of_memory_until, give_back_the_gpus_memory))
+    if faults.kill_at:
+        due.append((faults.kill_at, kill_an_engine))
+    costs, opened_at = CpuCosts(site.processes), time.time()
+    site.start("open", "open", f"--window={window_s}s", "--wait", "--json")
+    awaited = [process for name, process in site.processes.items() if name.startswith(("replayers", "open"))]
+    while any(process.poll() is None for process in awaited):
+        time.sleep(1)
+        costs.look()
         check_devices(site)
-        after |= cpu_seconds(site)
-    replayers = [process for name, process in site.processes.items() if name.startswith("replayers")]
-    until(lambda: all(process.poll() is not None for process in replayers), LAST_HAND_IN_S)
-    check_devices(site)
-    paths = [*site.folder.glob("devices/replayer*/history.jsonl"), *site.folder.glob("real-*/.fleettune/history.jsonl")]
-    counts, spent, times, finished_at = Counter[str](), Counter[str](), [], {}
+        if due and time.time() > opened_at + due[0][0]:
+            due.pop(0)[1](site)
+        if time.time() > opened_at + window_s + LAST_HAND_IN_S:
+            raise click.ClickException("the night has not ended")
+    counts, times, finished_at, passes = read_histories(site.folder)
+    passes_N2 = np.array(sorted(passes))
+    since_opening_N = passes_N2[:, 0] - opened_at
+    is_calm_N = (faults.short_of_memory_until < since_opening_N) & (since_opening_N < (faults.kill_at or math.inf))
+    by_ten_seconds = np.bincount((since_opening_N // 10).astype(int), passes_N2[:, 1] / 10)
+    return {
+        "round": json.loads(site.log("open").splitlines()[-1]),
+        "counts": counts,
+        "seconds": round(max(times) - min(times), 1),
+        "devices_finished_s": {
+            f"{share}%": round(np.percentile(finished_at, share) - min(times), 1) for share in (10, 50, 90)
+        },
+        "tokens_per_s": round(counts["tokens"] / (max(times) - min(times))),
+        "cpu_us_a_token": costs.by_part(opened_at, time.time(), counts["tokens"]),
+        "tokens_per_s_by_ten_seconds": by_ten_seconds.round().astype(int).tolist(),
+        "body": acknowledged_in_the_body(passes_N2[is_calm_N], costs),
+    }
+
+
+def read_histories(folder: Path) -> tuple[Counter[str], list[float], list[float], list[tuple[float, int]]]:
+    """Returns counts, the times of tickets and acknowledgements, each device's last, and the acknowledged passes."""
+    paths = [*folder.glob("devices/replayer*/history.jsonl"), *folder.glob("real-*/.fleettune/history.jsonl")]
+    counts, times, finished_at, passes = Counter[str](), [], {}, []
     for path in paths:
         lines = [*map(json.loads, path.read_text().splitlines())]
         is_slow = any(line.get("is_slow") for line in lines)
@@ -135,24 +185,31 @@ def run_round(site: Site, window_s: int) -> dict[str, Any]:
                 counts.update(tokens=sent["tokens"], passes=sent["steps"], acked_real=path.parent.name == ".fleettune")
                 finished_at[path] = line["t"]
                 counts.update(slow_tokens=sent["tokens"] if is_slow else 0)
-    for (part, pid), seconds in after.items():
-        spent[part] += seconds - before.get((part, pid), 0.0)
+                passes += map(tuple, sent.get("passes", ()))
+    return counts, times, [*finished_at.values()], passes
+
+
+def acknowledged_in_the_body(passes_N2: np.ndarray, costs: CpuCosts) -> dict[str, Any]:
+    """The rate and the cost of the tokens that were trained in the body, and acknowledged then or later."""
+    tokens_so_far = np.cumsum(passes_N2[:, 1])
+    first, last = np.searchsorted(tokens_so_far, np.multiply(BODY, tokens_so_far[-1]))
+    began, ended = passes_N2[first, 0], passes_N2[last, 0]
+    if ended == began:
+        return {}
+    tokens = tokens_so_far[last] - tokens_so_far[first]
     return {
-        "round": json.loads(site.log("open").splitlines()[-1]),
-        "counts": counts,
-        "seconds": round(max(times) - min(times), 1),
-        "devices_finished_s": {
-            f"{share}%": round(np.percentile([*finished_at.values()], share) - min(times), 1) for share in (10, 50, 90)
-        },
-        "tokens_per_s": round(counts["tokens"] / (max(times) - min(times))),
-        "cpu_us_a_token": {part: round(1e6 * seconds / counts["tokens"], 2) for part, seconds in spent.items()},
+        "seconds": round(ended - began),
+        "tokens_per_s": round(tokens / (ended - began)),
+        "tokens_a_pass": round(tokens / (last - first)),
+        "cpu_us_a_token": costs.by_part(began, ended, tokens),
+        "busiest_process_us_a_token": costs.of_the_busiest(began, ended, tokens),
     }
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.argument("model", type=click.Path(path_type=Path, resolve_path=True))
 @click.argument("out", type=click.Path(path_type=Path, resolve_path=True))
-@click.option("--engines", type=click.Choice(["stand-ins", "gpus", "cores"]), default="stand-ins")
+@click.option("--engines", type=click.Choice(["stand-ins", "gpus", "cores", "cpu-as-gpu"]), default="stand-ins")
 @click.option("--split", default=1, help="How many of those.")
 @click.option("--aggregators", default=2)
 @click.option("--gpu-tflops", default="207", help="The useful rate of each GPU that is stood in for.")
@@ -167,6 +224,8 @@ def run_round(site: Site, window_s: int) -> dict[str, Any]:
 @click.option("--silent", default=0.02, help="The share of devices that freeze in mid-step.")
 @click.option("--seed", default=0, help="Of the links.")
 @click.option("--window", default=100, help="The round's, in seconds.")
+@click.option("--short-of-memory-until", default=0.0, help="Another process has most of a GPU's for so many seconds.")
+@click.option("--kill-at", default=0.0, help="The second of the round at which an engine is killed.")
 @click.option("--set", "settings", multiple=True, metavar="KEY=VALUE")
 def main(
     model: Path,
@@ -176,6 +235,8 @@ def main(
     aggregators: int,
     gpu_tflops: str,
     window: int,
+    short_of_memory_until: float,
+    kill_at: float,
     settings: tuple[str, ...],
     **fleet: Any,
 ) -> None:
@@ -183,7 +244,12 @@ def main(
     if engines == "stand-ins":
         os.environ.update(HALF_AN_H200 | dict(os.environ) | stand_in_environment(gpu_tflops))
         os.environ.update(STAND_IN_LOG=str(out / "stand-ins.jsonl"))
+    elif engines == "cpu-as-gpu":
+        paths = Path(__file__).parents[2] / "tests/support/cpu_as_gpu", os.environ["PYTHONPATH"]
+        os.environ.update(PYTHONPATH=os.pathsep.join(map(str, paths)), NO_MEMORY=str(out / NO_MEMORY))
+        os.environ.update(MISHAPS=str(out / "mishaps"), MISHAPS_STUCK_S="")
     settings = "coordinator.idle_call_s=2", f"split.gpu={json.dumps(engines != 'cores')}", *settings
+    faults = Faults(short_of_memory_until, kill_at)
     out.mkdir(parents=True)
     site = Site(out)
     with free_ports() as port:
@@ -201,7 +267,8 @@ def main(
         try:
             site.up()
             start_devices(site, **fleet)
-            click.echo(json.dumps({"engines": engines, "split": split} | fleet | run_round(site, window)))
+            figures = run_round(site, window, faults)
+            click.echo(json.dumps({"engines": engines, "split": split} | faults._asdict() | fleet | figures))
             audit = subprocess.run([*FLEETTUNE, "audit", "--devices=devices", "--servers=servers"], cwd=out)
         finally:
             for process in site.processes.values():

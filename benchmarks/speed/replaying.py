@@ -142,6 +142,8 @@ class ReplayedLeg(Leg):
     def __init__(self, link: Link, ticket: pb.Sealed, recording: Recording, fitter: PassFitter) -> None:
         super().__init__(link, None, ticket, fitter=fitter)
         self._recording = recording
+        self.passes: list[tuple[float, int]] = []
+        """For each of its steps, when it was taken and its tokens."""
 
     def replay(self, examples: int, aggregators: list[str]) -> pb.Sealed | None:
         """Returns its receipt, if any step is stored."""
@@ -170,6 +172,7 @@ class ReplayedLeg(Leg):
             return
         backward = self._call(calls.BACKWARD, pb.BackwardRequest(stamp=forward.stamp, gradient=gradient))
         check_stamp(backward.stamp, forward.stamp)
+        self.passes[self.steps :] = [(round(time.time(), 2), batch.layout.tokens)]
         self._count_pass(batch, backward)
 
 
@@ -244,14 +247,17 @@ class Replayer:
         request.avoid = ticket.server if leg.failure else ""
         request.fitting_answers = self._fitter.fitting_answers()
         if receipt and not ticket.is_rehearsal:
-            self._hand_in(receipt, ticket.cluster, [*reply.aggregators])
+            self._hand_in(receipt, leg, [*reply.aggregators])
         self._failed_legs = 0 if receipt else self._failed_legs + 1
         return 0.0 if receipt else pause_s(self._failed_legs)
 
-    def _hand_in(self, sealed: pb.Sealed, cluster: str, aggregators: list[str]) -> None:
+    def _hand_in(self, sealed: pb.Sealed, leg: ReplayedLeg, aggregators: list[str]) -> None:
         receipt, backlog, started = pb.Receipt.FromString(sealed.body), self._request.backlog, time.monotonic()
         work = {"examples": receipt.examples, "tokens": receipt.tokens, "steps": receipt.steps}
-        self._record("sent", update=(update := f"u{receipt.leg}"), cluster=cluster, position=backlog.position, **work)
+        update, passes = f"u{receipt.leg}", leg.passes[: receipt.steps]
+        self._record(
+            "sent", update=update, cluster=leg.ticket.cluster, position=backlog.position, passes=passes, **work
+        )
         request = pb.HandInRequest(receipt=sealed, factors=self._fleet.recording.factors, loss=1)
         try:
             carried = self._servers.hand_in(request, aggregators).carried

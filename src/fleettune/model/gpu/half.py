@@ -3,6 +3,7 @@
 `forward` and `backward` only issue their work. Their replies wait for the GPU when they are first read.
 """
 
+import logging
 import math
 from collections import defaultdict
 from collections.abc import Callable, Sequence
@@ -45,6 +46,8 @@ from fleettune.model.recipe import pass_length
 from fleettune.model.server_half import Pass, chances_of, with_rows
 from fleettune.model.stack import Stack
 
+log = logging.getLogger(__name__)
+
 MOST_PASSES, MOST_POSITIONS, PRODUCT_SHARE = 256, 16_384, 0.09
 """Of one product. Its graph, and its passes' gradients, may each take that share of the GPU's free memory."""
 _NO_MEMORY = "the GPU has no memory for this batch"
@@ -67,6 +70,7 @@ def _in_parts_that_fit(issue: Callable[[list[Checked]], Replies], passes: list[C
     """Halves the passes while memory runs out. One that does not fit alone is refused, so that it stops no others."""
     with suppress(torch.OutOfMemoryError):
         return [(passes, issue(passes))]
+    log.warning("the GPU has no memory for a product of %d passes", len(passes))
     if (middle := len(passes) // 2) == 0:
         return [(passes, lambda: [BadTensor(_NO_MEMORY)])]
     return _in_parts_that_fit(issue, passes[:middle]) + _in_parts_that_fit(issue, passes[middle:])
