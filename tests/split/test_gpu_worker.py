@@ -115,6 +115,7 @@ async def test_steps_on_two_gpus_equal_peft_whichever_engine_is_lost(tmp_path, m
 async def test_no_call_waits_for_a_gpu_that_is_slow_to_begin(tmp_path, monkeypatch, cpu_as_gpu, capfd):
     monkeypatch.setenv("MISHAPS_STUCK_S", "5")
     async with running_bench(tmp_path) as bench:
+        cpu_as_gpu.plan("claiming", "waits", seconds=7)
         cpu_as_gpu.plan("beginning", "waits", seconds=7)
         gpu = await bench.servers.start("split", "gpu", "with a gpu", gpu=True)
         assert "an engine has ended" not in capfd.readouterr().err

@@ -41,3 +41,4 @@ if "fleettune.split.worker" in sys.orig_argv:
     mishaps = runpy.run_path(Path(__file__).parents[1] / "mishaps/sitecustomize.py")
     befall, mishaps["MISHAPS"]["fails"] = mishaps["befall"], fail
     fleettune.split.worker.engine.claim_gpu = claim_cpu
+    befall("claiming", fleettune.split.worker.engine, "claim_gpu")

@@ -51,7 +51,7 @@ async def examine_server(context: Context) -> Reading:
         reading.trouble = "it cannot reach two nodes of each store group"
     elif vitals.member is None:
         split = context.credentials.role == "split"
-        reading.trouble = "it is waiting to hear a coordinator" if split else "it is reading the ledger"
+        reading.trouble = "it is waiting for its engines or a coordinator" if split else "it is reading the ledger"
     elif time.monotonic() > vitals.beat_at + LOST_AFTER_S:
         reading.trouble = "its heartbeat has stopped"
     elif vitals.member.is_stuck:

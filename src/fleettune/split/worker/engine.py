@@ -37,7 +37,7 @@ from fleettune.wire.steps import PassKey, Tally
 
 LOOK_EVERY_S = 0.5
 GPU_BEGIN_S = 900.0
-"""How long loading and compiling may take, before they are watched as any job is."""
+"""How long the driver's start, loading and compiling may take, before they are watched as any job is."""
 
 
 class Setup(msgspec.Struct, frozen=True):
@@ -161,7 +161,8 @@ class Engine:
     def begin(self, takes_gpu: bool) -> Sizes:
         """Takes a GPU if it is to have one."""
         if takes_gpu:
-            self._has_gpu, self._unwatched_until, device = True, time.monotonic() + GPU_BEGIN_S, claim_gpu()
+            self._has_gpu, self._unwatched_until = True, time.monotonic() + GPU_BEGIN_S
+            device = claim_gpu()
             try:
                 from fleettune.model.gpu.engine import Gpu
                 from fleettune.model.gpu.half import GpuHalf
