@@ -12,7 +12,6 @@ import json
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
@@ -22,7 +21,6 @@ import click
 from benchmarks.quality.loss_gap import Gap
 from fleettune.lab.emulator.workers import Workers
 from fleettune.lab.workloads import long_tail
-from fleettune.lab.workloads.task import Task
 from fleettune.ops.operator.options import model_path
 from tests.support.site import Site, running_site, until
 
@@ -66,8 +64,11 @@ def train(folder: Path, nights: Nights, gpus: int, cores: int) -> dict[str, floa
     tasks = {f"{kind}{seed}": long_tail.load(kind, seed, DEVICES_A_TASK) for seed, kind in enumerate(kinds)}
     devices = {f"{task}-{depot}": (task, depot) for task in tasks for depot in range(DEVICES_A_TASK)}
     settings = [*nights.settings, "split.gpu=true"] if gpus else nights.settings
-    with running_site(folder, *settings, split=gpus or cores, discovers=False) as site, ThreadPoolExecutor(4) as pool:
-        list(pool.map(partial(declare, site), tasks, tasks.values()))
+    with running_site(folder, *settings, split=gpus or cores, discovers=False) as site:
+        for name, task in tasks.items():
+            site.write(f"{name}.jsonl", task.heldout(Random(name), CHECKED))
+            site.run("task", name, f"{name}.jsonl")
+            site.run("evaluation-set", name, f"{name}.jsonl")
         token = site.run("enroll", "depot", "--depot", len(devices))
         for night in range(1, nights.count + 1):
             for name, (task, depot) in devices.items():
@@ -83,12 +84,6 @@ def train(folder: Path, nights: Nights, gpus: int, cores: int) -> dict[str, floa
         site.run("audit")
         last = [row for row in site.json("versions") if row["round"] == nights.count]
     return {row["name"]: row["review"]["scores"]["new"]["loss"] for row in last}
-
-
-def declare(site: Site, name: str, task: Task) -> None:
-    site.write(f"sets-{name}/checked.jsonl", task.heldout(Random(name), CHECKED))
-    site.run("task", name, f"sets-{name}/checked.jsonl")
-    site.run("evaluation-set", name, f"sets-{name}/checked.jsonl")
 
 
 def take_night(site: Site, loses_an_engine: bool) -> int:
