@@ -8,7 +8,6 @@ import torch
 from peft import PeftModel
 from transformers import AutoTokenizer
 
-from fleettune.model.adapter import Factors
 from fleettune.model.base import BaseModel
 from fleettune.model.export import export_peft
 from fleettune.model.merged_export import export_merged, ollama_modelfile
@@ -54,18 +53,13 @@ def test_llama_cpp_computes_from_a_merged_model_what_peft_does(tmp_path):
 
 
 @pytest.mark.parametrize("dtype", ["bfloat16", "float16"])
-def test_an_adapter_far_smaller_than_the_weights_last_place_is_not_rounded_away(tmp_path, dtype):
+def test_a_merged_model_keeps_its_weights_type(tmp_path, dtype):
     base = model_with_a_tokenizer(tmp_path / "base", dtype=dtype)
-    frozen_OI = base.matrix(0, "down").values
-    step = np.float32(np.abs(frozen_OI).mean() * torch.finfo(getattr(torch, dtype)).eps / 20)
-    adapter = {
-        key: Factors(np.ones_like(a_RI), np.full_like(b_RO, step))
-        for key, (a_RI, b_RO) in random_adapter(base.config, 1).items()
-    }
+    a_RI, b_RO = (adapter := random_adapter(base.config, 4))[0, "down"]
     (tmp_path / "merged").mkdir()
     export_merged(base, adapter, tmp_path / "merged", {0})
-    change_OI = BaseModel(tmp_path / "merged").matrix(0, "down").values - frozen_OI
-    assert change_OI.mean() == pytest.approx(step, rel=0.2)
+    wanted_OI = torch.tensor(base.matrix(0, "down").values + b_RO.T @ a_RI).to(getattr(torch, dtype))
+    assert np.array_equal(BaseModel(tmp_path / "merged").matrix(0, "down").values, wanted_OI.float())
 
 
 def test_the_card_of_a_merged_model_has_code_that_runs(tmp_path):

@@ -6,16 +6,13 @@ from collections.abc import Collection
 from pathlib import Path
 
 import gguf
-import numpy as np
 
 from fleettune.model.adapter import keys_of
-from fleettune.model.arrays import Adapter, Floats
+from fleettune.model.arrays import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.tokens import Encoder
 
 _BESIDE_THE_WEIGHTS = ("*.json", "*.jinja", "additional_chat_templates/*", "merges.txt", "*.model", "LICEN[CS]E*")
-_BITS_DROPPED = {"BF16": 16, "F16": 13, "F32": 0}
-"""Of a float32's fraction, by the type in which the model is stored."""
 
 
 def export_merged(base: BaseModel, adapter: Adapter, folder: Path, end_ids: Collection[int]) -> None:
@@ -25,26 +22,16 @@ def export_merged(base: BaseModel, adapter: Adapter, folder: Path, end_ids: Coll
         copy = folder / path.relative_to(base.folder)
         copy.parent.mkdir(parents=True, exist_ok=True)
         shutil.copyfile(path, copy)
-    random = np.random.default_rng(0)
     for key in keys_of(base.config, range(base.config.layers)):
         weight, (a_RI, b_RO) = base.matrix(*key), adapter[key]
         with (folder / weight.path.name).open("r+b") as file:
             file.seek(weight.offset)
             for rows, frozen_OI in weight.tiles():
-                file.write(_rounded(frozen_OI + b_RO[:, rows].T @ a_RI, weight.dtype, random))
+                merged_OI = frozen_OI + b_RO[:, rows].T @ a_RI
+                file.write(gguf.quantize(merged_OI, gguf.GGMLQuantizationType[weight.dtype]).tobytes())
     generation = folder / "generation_config.json"
     settings = json.loads(generation.read_bytes()) if generation.exists() else {}
     generation.write_text(json.dumps(settings | {"eos_token_id": sorted(end_ids)}, indent=2) + "\n")
-
-
-def _rounded(values: Floats, dtype: str, random: np.random.Generator) -> bytes:
-    """Rounds up or down by chance, so that the mean is right.
-
-    Much of an adapter is under half of a bfloat16 weight's last place, and rounding to the nearest would erase that.
-    """
-    last_place = np.spacing(values) * np.float32(2 ** _BITS_DROPPED[dtype])
-    dither = random.random(values.shape, np.float32) - np.float32(0.5)
-    return gguf.quantize(values + dither * last_place, gguf.GGMLQuantizationType[dtype]).tobytes()
 
 
 def ollama_modelfile(encoder: Encoder, gguf_name: str, plain_opening: str) -> str:
