@@ -39,6 +39,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 
 ## For users
 
+- [A whole model for those who cannot load an adapter](merged-exports.md): merging in place, a wrong guess about rounding, and the base model's GGUF file on devices.
 - [From a model's name to an answer on a device](answers-on-the-device.md): the Hub, GGUF, a slow `ask`, and what soft caps do to the split.
 - [A record of each night, and a higher rank](records.md): who knows a night's settings, and why old versions keep their rank.
 

@@ -2,10 +2,13 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 
+from fleettune.errors import UserError
 from fleettune.model.base import BaseModel
 from fleettune.model.end_token import unlearnable_closing
-from fleettune.model.parts import parts_of
+from fleettune.model.gguf_export import model_of
+from fleettune.model.parts import Part, identity_of, parts_of
 from fleettune.model.tokenizer_settings import BARE_PAIRS, UNLEARNABLE_END, open_tokenizer
 from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
@@ -16,9 +19,27 @@ READERS = 4
 MAX_WAITING = 1024
 
 
+def read_gguf(path: Path | None, base: BaseModel) -> Part | None:
+    """Hashes the operator's GGUF file. Raises `UserError` unless it comes from an `export-base` of this model."""
+    if path is None:
+        return None
+    if model_of(path) != identity_of(base):
+        fix = "remove `model_gguf` until you have written one with `fleettune export-base`"
+        raise UserError(f"{path} was not made from this deployment's base model: {fix}.")
+    part = Part(path.name, b"", ((path, 0, path.stat().st_size),))
+    _ = part.sha256
+    return part
+
+
 class ModelDownloads:
-    def __init__(self, base: BaseModel, ledger: Ledger, check_enrolled: Callable[[str], Awaitable[object]]) -> None:
-        self._ledger = ledger
+    def __init__(
+        self,
+        base: BaseModel,
+        ledger: Ledger,
+        check_enrolled: Callable[[str], Awaitable[object]],
+        gguf: Part | None = None,
+    ) -> None:
+        self._ledger, self._gguf = ledger, gguf
         self._parts = parts_of(base.folder)
         self._chat = open_tokenizer(base.folder)[1]
         if token := unlearnable_closing(base):  # as in a template that was added after `init`
@@ -34,16 +55,25 @@ class ModelDownloads:
             sizes=[part.size for part in self._parts], hashes=[p.sha256 for p in self._parts], chat=chat
         )
 
+    def offer_gguf(self, hello: pb.HelloReply) -> None:
+        if self._gguf:
+            hello.gguf_sha256, hello.gguf_bytes = self._gguf.sha256, self._gguf.size
+
     async def fetch(self, device: str, request: pb.FetchRequest) -> pb.FetchReply:
         await self._check_enrolled(device)
-        if request.part >= len(self._parts) or request.offset >= self._parts[request.part].size:
+        part = self._parts[request.part] if request.part < len(self._parts) else None
+        if request.gguf_sha256:
+            part = self._gguf
+            if not part or part.sha256 != request.gguf_sha256:
+                return pb.FetchReply()
+        if not part or request.offset >= part.size:
             raise Refused(Reason.MALFORMED, "the model has no such piece")
         if self._waiting >= MAX_WAITING:
             raise TryAgain("too many devices are downloading")
         self._waiting += 1
         try:
             async with self._readers:
-                data = await asyncio.to_thread(self._parts[request.part].read, request.offset, PIECE_BYTES)
+                data = await asyncio.to_thread(part.read, request.offset, PIECE_BYTES)
         finally:
             self._waiting -= 1
         return pb.FetchReply(data=data)

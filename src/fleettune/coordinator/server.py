@@ -15,7 +15,7 @@ from fleettune.coordinator.enrollment import EnrollmentService
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.folder_terms import FolderTerms
 from fleettune.coordinator.listeners import Listeners
-from fleettune.coordinator.model_downloads import ModelDownloads
+from fleettune.coordinator.model_downloads import ModelDownloads, read_gguf
 from fleettune.coordinator.privacy import WantedPrivacy
 from fleettune.coordinator.releases.adapter_downloads import AdapterDownloads
 from fleettune.coordinator.releases.evaluation_set import EvaluationSets
@@ -80,7 +80,8 @@ async def run(context: Context, settings: Settings) -> None:
                 why_not_open=privacy.why_not_open,
             )
 
-        downloads, joining = ModelDownloads(context.base, ledger, catch_up.enrolled), context.joining
+        gguf = await asyncio.to_thread(read_gguf, context.model_gguf, context.base)
+        downloads, joining = ModelDownloads(context.base, ledger, catch_up.enrolled, gguf), context.joining
         adapters = AdapterDownloads(store, ledger, catch_up.enrolled)
         measurements, nights_end = MeasurementService(context, view, catch_up.enrolled), NightsEnd(ledger, view.holds)
         holdings = HoldingsService(context, view, catch_up.enrolled)
@@ -90,6 +91,7 @@ async def run(context: Context, settings: Settings) -> None:
             has_waited = not (ledger.state.round.open or request.pause) and await nights_end.hold(name)
             reply = await check_ins.hello(name, request)
             reply.ignore_fields[:] = context.ignore_fields
+            downloads.offer_gguf(reply)
             if has_waited and not (reply.open or ledger.state.reviewed):
                 reply.call_again_s = 0
             return adapters.announce(reply, name, context.base.config, settings.download_mb_s)

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from fleettune.device.adapter_files import Facts, write_settings
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.adapter_install import Installer
+from fleettune.device.base_gguf import BaseGguf
 from fleettune.device.comparing import Comparer, Unmeasured
 from fleettune.device.deciding import Situation, Step, next_step
 from fleettune.device.disk import Disk
@@ -56,9 +57,9 @@ def fetch_adapter(
     its own held-back examples, or if no split server is up to measure that.
 
     `base` is where the application has the whole base model, for `AutoPeftModelForCausalLM` to find. Later downloads
-    name it too. With `gguf`, this adapter and later ones also have an adapter.gguf, for llama.cpp. `task` names a
-    cluster other than the one that the device is in. This is the application's own request, so the cap never refuses
-    it, but it leaves the device that much less.
+    name it too. With `gguf`, this adapter and later ones also have an adapter.gguf, for llama.cpp, and the base
+    model's file is fetched if the servers offer one. `task` names a cluster other than the one that the device is in.
+    This is the application's own request, so the cap never refuses it, but it leaves the device that much less.
 
     If the device has functions for secrets, give them in `replace`. Without them no example is sent, so the device
     keeps its adapter unless it has measured the release already.
@@ -80,6 +81,10 @@ def fetch_adapter(
         servers.say_holdings(holdings_in(folder, hello.era))
         if gguf:
             folder.mend_gguf(released.folder)
+        if gguf and hello.gguf_sha256:
+            base_gguf = BaseGguf(servers, state / "model", hello)
+            base_gguf.drop_if_damaged()
+            base_gguf.fetch()
         if base:
             with folder.alone():
                 folder.note_base(released.folder, base)

@@ -63,6 +63,10 @@ class AdapterFolder:
         """Those of which it has an adapter, or wants one back."""
         return {each for each in self.paths() if Facts.read(self.link_of(each)) or self._is_wanted(each)}
 
+    @property
+    def wants_gguf(self) -> bool:
+        return self._wants_gguf.exists()
+
     def want_gguf(self) -> None:
         """From now on, each adapter that any process checks or puts in use is also kept as GGUF."""
         with self.alone():
@@ -75,7 +79,7 @@ class AdapterFolder:
                 write_gguf(link, self._model)
 
     def _lacks_gguf(self, folder: Path) -> bool:
-        return self._wants_gguf.exists() and not has_sound_gguf(folder)
+        return self.wants_gguf and not has_sound_gguf(folder)
 
     def link_of(self, cluster: str) -> Path:
         """The name is a server's word, so it is checked before it becomes a path."""

@@ -1,5 +1,6 @@
 """A device's part in releases: it votes on each night's versions, and fetches those that it is to use."""
 
+import logging
 import time
 from collections.abc import Callable, Collection
 from contextlib import suppress
@@ -7,7 +8,9 @@ from math import inf
 from pathlib import Path
 
 from fleettune.device.adapter import Adapters
+from fleettune.device.adapter_files import WEIGHTS_FILE
 from fleettune.device.announcing import Announcer, OnRelease
+from fleettune.device.base_gguf import BaseGguf
 from fleettune.device.comparing import Comparer
 from fleettune.device.disk import Disk
 from fleettune.device.examples.tasks import home_after_retraining, new_tasks, renamed_tasks
@@ -18,7 +21,11 @@ from fleettune.device.training.measuring import Measurer, vote
 from fleettune.device.vouching import drop_undone
 from fleettune.model.base import BaseModel
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import PIECE_BYTES
 from fleettune.wire.link import Link
+from fleettune.wire.refusals import Reason, Refused, TryAgain
+
+log = logging.getLogger(__name__)
 
 LONGEST_REST_S = 60.0
 
@@ -47,6 +54,8 @@ class Adopting:
         self._round = 0
         self._retry_at = inf
         """When a device in a round tries again what it could not do for its adapters."""
+        self._gguf_given_up: tuple[int, bytes] | None = None
+        """The round in which the download of a GGUF file has failed, and that file's hash."""
 
     def hear(self, hello: pb.HelloReply) -> None:
         """Takes each reply to a hello."""
@@ -81,6 +90,35 @@ class Adopting:
     def fetch_if_due(self, hello: pb.HelloReply, base: BaseModel | None) -> None:
         if self._fetches and base:
             self._fetch(hello, base)
+
+    def fetch_base_gguf(self, hello: pb.HelloReply) -> bool:
+        """Downloads some of the base model's GGUF file, with what the night and its releases have left of the cap.
+
+        Returns whether it should go on at once, after another hello. That is how a rollback still reaches the device.
+        """
+        gguf, attempt = BaseGguf(self._servers, self._disk.model, hello), (hello.round, hello.gguf_sha256)
+        is_day = not (hello.open or hello.fetch_in_s) and (hello.reviewed or not hello.round)
+        is_wanted = self._fetches and self._folder.wants_gguf and gguf.is_wanting
+        if not (is_day and is_wanted) or attempt == self._gguf_given_up:
+            return False
+        until, own = time.monotonic() + LONGEST_REST_S, self._folder.in_use / WEIGHTS_FILE
+        spare = own.stat().st_size if own.exists() else 0  # for a release or a rollback later in the day
+
+        def may_go_on(round: int) -> bool:
+            self._limits.require(PIECE_BYTES + spare)
+            return round == hello.round and time.monotonic() < until
+
+        try:
+            gguf.fetch(may_go_on)
+        except (Refused, TryAgain, OSError) as error:
+            if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
+                raise
+            log.warning("The base model's GGUF file waits for the next round: %s", error)
+            self._gguf_given_up = attempt
+            return False
+        finally:
+            self._limits.settle()
+        return True
 
     def keep_up(self, commanded_in: int, base: BaseModel | None) -> int:
         """Takes each reply in a round. Returns the device's highest number if this may have raised it, or else 0."""

@@ -43,12 +43,12 @@ class Download:
         settings = json.dumps(dict(catalogue.chat), sort_keys=True).encode()
         hashes = {SETTINGS_FILE: hashlib.sha256(settings).hexdigest()}
         hashes |= {part_name(index): each.hex() for index, each in enumerate(catalogue.hashes)}
-        with self._alone():
+        with alone_in(self._folder):
             replace_file(self._folder / SETTINGS_FILE, settings)
             replace_file(self._folder / _HASHES_FILE, json.dumps(hashes).encode())
         sound = []
         for index, expected in enumerate(catalogue.hashes):
-            with self._alone():
+            with alone_in(self._folder):
                 if (path := self._folder / part_name(index)).exists() and sha256_of(path) != expected:
                     log.warning("%s is damaged, and will be downloaded again.", path)
                     path.unlink()
@@ -65,10 +65,10 @@ class Download:
         log.info("Downloading %s (%.1f MB).", path.name, size / 1e6)
         offset, piece = 0, b""
         while True:
-            with self._alone():
+            with alone_in(self._folder):
                 if path.exists():
                     return
-                if (offset := _append(draft, offset, piece, size)) >= size:
+                if (offset := append_piece(draft, offset, piece, size)) >= size:
                     if sha256_of(draft) != expected:
                         draft.unlink()
                         raise TryAgain(f"{path.name} did not arrive as the catalogue describes it")
@@ -77,15 +77,16 @@ class Download:
             if not (piece := self._servers.fetch(pb.FetchRequest(part=index, offset=offset)).data):
                 raise TryAgain(f"a coordinator's copy of {path.name} is cut short")
 
-    @contextmanager
-    def _alone(self) -> Iterator[None]:
-        """It is never held over a call, which may wait while the device is told "not now"."""
-        with (self._folder / "fleettune.lock").open("a") as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX)
-            yield
+
+@contextmanager
+def alone_in(folder: Path) -> Iterator[None]:
+    """Keeps other processes out. It is never held over a call, which may wait while the device is told "not now"."""
+    with (folder / "fleettune.lock").open("a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
 
 
-def _append(draft: Path, offset: int, piece: bytes, size: int) -> int:
+def append_piece(draft: Path, offset: int, piece: bytes, size: int) -> int:
     """Adds the piece if it is the next, and returns the draft's length."""
     try:
         with draft.open("ab") as file:
@@ -123,7 +124,7 @@ def is_whole(folder: Path, model: str) -> bool:
 
 def remove_parts(folder: Path) -> None:
     """Leaves whatever else has been put in the folder."""
-    for pattern in (*COMMON_PARTS, _HASHES_FILE, SETTINGS_FILE, "layer-[0-9]*.safetensors"):
+    for pattern in (*COMMON_PARTS, _HASHES_FILE, SETTINGS_FILE, "layer-[0-9]*.safetensors", "base.gguf", "base.*.gguf"):
         for path in [*folder.glob(pattern), *folder.glob(f"{pattern}.draft")]:
             path.unlink()
 

@@ -248,9 +248,11 @@ class Device:
             if hello.model != self._notes.model:
                 self._prepare(hello)
             self._fetch_if_due(hello)
+            goes_on = self._adopting.fetch_base_gguf(hello)
             if self._limits.spending[1] > self._notes.spending[1] + (self._limits.bytes_a_night or inf) / 100:
                 self._save_notes()
-            self._servers.rest(hello.call_again_s, until_after=hello.round)
+            if not goes_on:
+                self._servers.rest(hello.call_again_s, until_after=hello.round)
             hello = self._hello()
         return hello
 

@@ -21,6 +21,7 @@ from fleettune.model.base import BaseModel
 from fleettune.model.config import LLAMA_MATRICES, ModelConfig, model_settings
 from fleettune.model.gguf_mixers import add_mixers, delta_net_values, key_heads_by_layer, known_name
 from fleettune.model.gguf_tokenizer import add_tokenizer
+from fleettune.model.parts import identity_of
 from fleettune.model.rope import Llama3Scaling, Rope, YarnScaling
 from fleettune.model.weights import Weight, read_index, widen
 
@@ -45,6 +46,7 @@ ARCHITECTURES = {
 """The names that llama.cpp gives to the families."""
 _ROTATING_NEIGHBOURS = gguf.MODEL_ARCH.LLAMA, gguf.MODEL_ARCH.SMOLLM3, gguf.MODEL_ARCH.MISTRAL3, gguf.MODEL_ARCH.GRANITE
 """Families in which llama.cpp rotates neighbouring rows of a head together, and transformers its two halves."""
+_MODEL_KEY = "fleettune.model"
 
 
 def export_gguf(folder: Path, config: ModelConfig, path: Path) -> None:
@@ -63,6 +65,7 @@ def export_base(base: BaseModel, path: Path, bare_pairs: bool = False) -> str:
     config, writer = base.config, _writer(base.config)
     settings = model_settings(json.loads((base.folder / "config.json").read_bytes()))
     opening = add_tokenizer(writer, base.folder, config, bare_pairs)
+    writer.add_string(_MODEL_KEY, identity_of(base))
     writer.add_file_type(gguf.LlamaFileType.MOSTLY_F16)
     writer.add_block_count(config.layers)
     writer.add_context_length(config.most_tokens or settings.get("max_position_embeddings", 2048))
@@ -91,6 +94,15 @@ def export_base(base: BaseModel, path: Path, bare_pairs: bool = False) -> str:
         tensors["lm_head.weight"] = base.head  # which llama.cpp wants even if it is tied
     _write(writer, config, tensors, made=made, path=path)
     return opening
+
+
+def model_of(path: Path) -> str | None:
+    """The identity of the model from which `export_base` wrote a file. `llama-quantize` keeps it."""
+    try:
+        field = gguf.GGUFReader(path).get_field(_MODEL_KEY)
+    except (OSError, ValueError, IndexError) as error:
+        raise UserError(f"{path} is not a whole GGUF file ({error}): copy it here again.") from None
+    return field.contents() if field else None
 
 
 def _add_rope(writer: gguf.GGUFWriter, config: ModelConfig, given: Mapping[str, Any]) -> dict[str, np.ndarray]:

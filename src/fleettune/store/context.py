@@ -6,6 +6,7 @@ import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
@@ -66,6 +67,8 @@ class Context:
     """The secrets that devices are told to replace."""
     ignore_fields: tuple[str, ...] = ()
     """The fields of a line that devices are told to pass over."""
+    model_gguf: Path | None = None
+    """The file that devices are given for llama.cpp."""
     guarantee: Guarantee | None = None
     """That of `privacy.epsilon`."""
     read_privacy: Callable[[], tuple[Sequence[str], Guarantee | None]] = lambda: ((), None)

@@ -221,17 +221,21 @@ class FetchRequest(_message.Message):
 
     PART_FIELD_NUMBER: _builtins.int
     OFFSET_FIELD_NUMBER: _builtins.int
+    GGUF_SHA256_FIELD_NUMBER: _builtins.int
     part: _builtins.int
     offset: _builtins.int
+    gguf_sha256: _builtins.bytes
+    """asks for that GGUF file, and not for a part. A coordinator without it sends no data"""
     def __init__(
         self,
         *,
         part: _builtins.int = ...,
         offset: _builtins.int = ...,
+        gguf_sha256: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["offset", b"offset", "part", b"part"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["gguf_sha256", b"gguf_sha256", "offset", b"offset", "part", b"part"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1361,6 +1365,8 @@ class HelloReply(_message.Message):
     IGNORE_FIELDS_FIELD_NUMBER: _builtins.int
     HAS_CENTRES_FIELD_NUMBER: _builtins.int
     OLD_SKETCHES_FIELD_NUMBER: _builtins.int
+    GGUF_SHA256_FIELD_NUMBER: _builtins.int
+    GGUF_BYTES_FIELD_NUMBER: _builtins.int
     other_term: _builtins.int
     """set if the caller's term lacks the name: the one that has it, or 0 for none"""
     protocol: _builtins.int
@@ -1403,6 +1409,9 @@ class HelloReply(_message.Message):
     """a device that holds none will be sent them, with the tasks' names, when it checks in"""
     old_sketches: _builtins.bool
     """the centres are of the sketches of release 0.1.0"""
+    gguf_sha256: _builtins.bytes
+    """of the base model's GGUF file, if the operator offers one"""
+    gguf_bytes: _builtins.int
     @_builtins.property
     def aggregators(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -1489,10 +1498,12 @@ class HelloReply(_message.Message):
         ignore_fields: _abc.Iterable[_builtins.str] | None = ...,
         has_centres: _builtins.bool = ...,
         old_sketches: _builtins.bool = ...,
+        gguf_sha256: _builtins.bytes = ...,
+        gguf_bytes: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "link", b"link", "other_term", b"other_term"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "from_round", b"from_round", "has_centres", b"has_centres", "held_back", b"held_back", "ignore_fields", b"ignore_fields", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "link", b"link", "list_number", b"list_number", "model", b"model", "next_round_s", b"next_round_s", "old_release_clusters", b"old_release_clusters", "old_sketches", b"old_sketches", "open", b"open", "other_term", b"other_term", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "from_round", b"from_round", "gguf_bytes", b"gguf_bytes", "gguf_sha256", b"gguf_sha256", "has_centres", b"has_centres", "held_back", b"held_back", "ignore_fields", b"ignore_fields", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "link", b"link", "list_number", b"list_number", "model", b"model", "next_round_s", b"next_round_s", "old_release_clusters", b"old_release_clusters", "old_sketches", b"old_sketches", "open", b"open", "other_term", b"other_term", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__other_term: _TypeAlias = _typing.Literal["other_term"]  # noqa: Y015
     _WhichOneofArgType__other_term: _TypeAlias = _typing.Literal["_other_term", b"_other_term"]  # noqa: Y015

@@ -253,6 +253,11 @@ class Deployment(_Section):
     model: Path = SMALL_MODEL
     """A folder, or OWNER/NAME@COMMIT on the Hugging Face Hub, which each machine downloads. By default, the small
     model that ships. Paths are from this file."""
+    # Saves copying the file to each device by other means. Off, since it is hundreds of megabytes on each link. Set it
+    # if your devices serve with llama.cpp (journal/merged-exports.md).
+    model_gguf: Path | None = None
+    """A file from `fleettune export-base`, quantized or not, that devices with --gguf download. Each coordinator's
+    machine needs a copy."""
     token_limit: int = Field(default=SMALL_MODEL_LIMIT, ge=2, le=2**20)
     """A longer example loses the middle of its prompt. Unless it is set: 1024, or 192 for the small model."""
     ignore_fields: list[str] = []

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
 
+from fleettune.coordinator.model_downloads import read_gguf
 from fleettune.errors import UserError
 from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.disks import check_bucket_is_its_own
@@ -54,6 +55,8 @@ async def _check_against_ledger(deployment: Deployment, servers: Sequence[Server
         contexts = [context_of(deployment, server, Wiring(server.port, []), store) for server in servers]
         if any(server.role == "split" for server in servers):
             pool_for(contexts[0], deployment.split)
+        if any(server.role == "coordinator" for server in servers):
+            await asyncio.to_thread(read_gguf, deployment.model_gguf, contexts[0].base)
         terms = await asyncio.to_thread(lambda: contexts[0].terms)
         async with Ledger.following(store, _PATIENCE_S) as ledger:
             check_terms(terms, ledger.state.terms or terms)

@@ -167,6 +167,7 @@ def context_of(deployment: Deployment, server: Server, wiring: Wiring, store: St
         stopping=asyncio.Event(),
         replace=tuple(deployment.privacy.rules),
         ignore_fields=tuple(deployment.ignore_fields),
+        model_gguf=deployment.model_gguf,
         guarantee=deployment.privacy.guarantee,
         coordinators=tuple(each.name for each in deployment.of_role("coordinator")),
         coordinator_here=next((each.name for each in deployment.on(server.host) if each.role == "coordinator"), ""),
