@@ -167,3 +167,9 @@ def test_the_devices_that_have_clones_are_named(release, old_state, caplog):
     (old := old_state()).devices["van-1"].earlier_twins = 1
     release.convert(old)
     assert "each of these devices: van-1." in caplog.text
+
+
+def test_a_device_keeps_the_kind_of_its_last_report(release, old_state):
+    reported = {name: each.backlog_report.kind for name, each in old_state().devices.items() if each.backlog_report}
+    devices = release.convert(old_state()).devices
+    assert reported and reported == {name: devices[name].kind for name in reported}

@@ -15,6 +15,7 @@ from google.protobuf.message import DecodeError
 from fleettune.aggregator.updates import UpdateCache, in_turn, unpack_device_update
 from fleettune.ledger import records
 from fleettune.ledger.answers import Answer
+from fleettune.ledger.spending import Spending
 from fleettune.ledger.state import EPOCH, Leg
 from fleettune.model.adapter import Adapter
 from fleettune.model.probe import probe
@@ -185,7 +186,8 @@ class Intake:
         self._cache.put(key, change)
         work = records.Work(receipt.steps, receipt.examples, receipt.tokens, receipt.answer_tokens, receipt.seconds)
         loss = request.loss if math.isfinite(request.loss) else 0.0
-        return records.Update(leg.number, key, work, loss, checksum)
+        spending = Spending(request.spending.round, request.spending.bytes)
+        return records.Update(leg.number, factors=key, work=work, loss=loss, probe=checksum, spending=spending)
 
     def _check(self, leg: Leg, factors: bytes) -> tuple[Adapter, bytes]:
         with refusing_bad_tensors():

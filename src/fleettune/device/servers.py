@@ -81,6 +81,7 @@ class Servers:
 
     def check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
         request.MergeFrom(pb.CheckInRequest(era=self.era, folder_term=self._folder_term))
+        request.spending.CopyFrom(self._spending())
         while True:
             reply = self._ask_coordinator(calls.CHECK_IN, request, calls.CHECK_IN_HOLD_S, self.before_check_in)
             if self.on_rules(reply.replace) and reply.HasField("ticket"):
@@ -94,6 +95,7 @@ class Servers:
         """Tells a coordinator why the device has stopped. A round waits for word of a byte cap, so that is said
         until the ledger has it."""
         request.folder_term = self._folder_term
+        request.spending.CopyFrom(self._spending())
         try:
             with suppress(Refused), self.erasing_if_revoked():
                 if not request.at_byte_cap:
@@ -131,13 +133,15 @@ class Servers:
 
     def say_holdings(self, request: pb.HoldingsRequest) -> bool:
         """Tells a coordinator which adapters the device has. It is tried once, and returns whether it was heard."""
+        report = pb.HoldingsRequest(holdings=request.holdings, era=request.era, spending=self._spending())
         with suppress(Refused, TryAgain), self.erasing_if_revoked():
-            self._link.call(self._coordinator, calls.HOLDINGS, request, TIMEOUT_S)
+            self._link.call(self._coordinator, calls.HOLDINGS, report, TIMEOUT_S)
             return True
         return False
 
     def hand_in(self, request: pb.HandInRequest, aggregators: Sequence[str]) -> pb.HandInReply:
         """Until it is answered, or the cap has no room for another try."""
+        request.spending.CopyFrom(self._spending(about_to_send=len(request.factors)))
         return self._ask_aggregator(calls.HAND_IN, request, aggregators, len(request.factors))
 
     def store_list(self, request: pb.StoreListRequest) -> pb.StoreListReply:
@@ -252,6 +256,10 @@ class Servers:
             self._turn += 1
             return False
         return True
+
+    def _spending(self, about_to_send: int = 0) -> pb.Spending:
+        round, spent = self._limits.spending
+        return pb.Spending(round=round, bytes=spent + self._limits.spent_by_fetch(round) + about_to_send)
 
     def _download(self, call: Call[Request, Reply], request: Request) -> Reply:
         """A piece, for whose first try the cap has been asked.

@@ -87,6 +87,8 @@ def _afresh(device: Device) -> Device:
         lines=device.lines,
         why_paused=device.why_paused,
         memory_bytes=device.memory_bytes,
+        kind=device.kind,
+        spending=device.spending,
     )
 
 

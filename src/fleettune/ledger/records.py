@@ -14,6 +14,7 @@ from fleettune.ledger.release_records import Reissue as Reissue
 from fleettune.ledger.release_records import Release as Release
 from fleettune.ledger.release_records import Reviewed as Reviewed
 from fleettune.ledger.release_records import Rollback as Rollback
+from fleettune.ledger.spending import Spending
 from fleettune.ledger.versioning import check_rules, version_of, with_version
 from fleettune.wire.refusals import Reason
 
@@ -231,6 +232,7 @@ class BacklogReport(Record, frozen=True):
     feedback: tuple[Feedback, ...] = ()
     memory_bytes: int = 0
     """What its training may use, or 0 if it has not said."""
+    spending: Spending = Spending()
 
 
 class CensusCheck(msgspec.Struct, frozen=True, array_like=True):
@@ -420,6 +422,7 @@ class Update(Record, frozen=True):
     loss: float
     probe: bytes
     """Little-endian float32."""
+    spending: Spending = Spending()
 
 
 class ListBlob(msgspec.Struct, frozen=True, array_like=True, gc=False):

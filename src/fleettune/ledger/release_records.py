@@ -4,6 +4,7 @@ import msgspec
 
 from fleettune.ledger.record import Record
 from fleettune.ledger.review import Review
+from fleettune.ledger.spending import Spending
 
 
 class VoterTicket(Record, frozen=True):
@@ -86,6 +87,7 @@ class Holdings(Record, frozen=True):
 
     device: str
     adapters: dict[str, Holding]
+    spending: Spending = Spending()
 
 
 ByTheOperator = Rollback | Release | EvaluationSet

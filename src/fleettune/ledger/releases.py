@@ -145,6 +145,7 @@ def _note_holdings(state: State, record: r.Holdings) -> str | None:
     if (device := state.devices.get(record.device)) is None or device.revoked:
         return "the device is not enrolled"
     device.adapters = {name: holding for name, holding in record.adapters.items() if name in state.clusters}
+    device.spending = device.spending.after(record.spending, state.round.number)
     return None
 
 

@@ -229,6 +229,7 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
     device.backlog_report, device.backlog = record, max(device.backlog, record.total - device.position)
     company.hear(state, device, record.cluster)
     device.memory_bytes = record.memory_bytes or device.memory_bytes
+    device.kind, device.spending = record.kind, device.spending.after(record.spending, state.round.number)
     if not record.pause:
         device.why_paused = ""
     if record.mean_answer >= 1:
@@ -322,6 +323,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     device.strikes, device.saved_leg, device.heard_at = 0, leg.number, state.time
     if device.done and device.backlog_report and device.backlog_report.home in state.centres:
         device.cluster = device.backlog_report.home
+    device.spending = device.spending.after(record.spending, now.number)
     line_lists.note_saved(device, leg, record.work.examples)
     allowance.forgive_lost_legs(device)
     replay.count_saved(device, leg.assignment, record.work.examples)

@@ -24,6 +24,7 @@ from fleettune.ledger.records import (
 )
 from fleettune.ledger.release_records import Holding
 from fleettune.ledger.release_state import Versions
+from fleettune.ledger.spending import Spending
 from fleettune.ledger.version import Version
 from fleettune.wire.refusals import Reason
 
@@ -299,6 +300,10 @@ class Device(Struct, gc=False):
     """The number of the record that put it there, or 0 if only an earlier release's report did."""
     memory_bytes: int = 0
     """What its training may use, when it last said."""
+    kind: str = ""
+    """Its `--kind`, when it last said."""
+    spending: Spending = Spending()
+    """The most that it has reported, in the latest round in which it did."""
     old_release_clusters: tuple[str, ...] = ()
     """Those that it trained in under a release whose devices kept no record of their answers."""
 

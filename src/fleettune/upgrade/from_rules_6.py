@@ -34,6 +34,8 @@ def convert(old: SimpleNamespace) -> State:
     state = msgspec.convert(old, State, from_attributes=True)
     _keep_links(old, state)
     _keep_members(state)
+    for device in state.devices.values():
+        device.kind = device.backlog_report.kind if device.backlog_report else ""
     return state
 
 

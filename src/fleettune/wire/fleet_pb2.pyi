@@ -908,23 +908,51 @@ class Holding(_message.Message):
 Global___Holding: _TypeAlias = Holding  # noqa: Y015
 
 @_typing.final
+class Spending(_message.Message):
+    """What has crossed a device's link since a round opened, both ways, as its byte cap counts it. It is only for reports."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    ROUND_FIELD_NUMBER: _builtins.int
+    BYTES_FIELD_NUMBER: _builtins.int
+    round: _builtins.int
+    bytes: _builtins.int
+    def __init__(
+        self,
+        *,
+        round: _builtins.int = ...,
+        bytes: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bytes", b"bytes", "round", b"round"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Spending: _TypeAlias = Spending  # noqa: Y015
+
+@_typing.final
 class HoldingsRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    SPENDING_FIELD_NUMBER: _builtins.int
     HOLDINGS_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
     era: _builtins.int
+    @_builtins.property
+    def spending(self) -> Global___Spending: ...
     @_builtins.property
     def holdings(self) -> _containers.RepeatedCompositeFieldContainer[Global___Holding]: ...
     def __init__(
         self,
         *,
+        spending: Global___Spending | None = ...,
         holdings: _abc.Iterable[Global___Holding] | None = ...,
         era: _builtins.int = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["spending", b"spending"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["era", b"era", "holdings", b"holdings"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["era", b"era", "holdings", b"holdings", "spending", b"spending"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1526,6 +1554,7 @@ class CheckInRequest(_message.Message):
     ERA_FIELD_NUMBER: _builtins.int
     FOLDER_TERM_FIELD_NUMBER: _builtins.int
     RULE_COUNTS_FIELD_NUMBER: _builtins.int
+    SPENDING_FIELD_NUMBER: _builtins.int
     LAYERS_FIELD_NUMBER: _builtins.int
     MEASURES_FIELD_NUMBER: _builtins.int
     LINES_FIELD_NUMBER: _builtins.int
@@ -1605,6 +1634,8 @@ class CheckInRequest(_message.Message):
     @_builtins.property
     def rule_counts(self) -> Global___RuleCounts: ...
     @_builtins.property
+    def spending(self) -> Global___Spending: ...
+    @_builtins.property
     def lines(self) -> Global___LineCounts: ...
     @_builtins.property
     def unknown_tasks(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
@@ -1652,6 +1683,7 @@ class CheckInRequest(_message.Message):
         era: _builtins.int | None = ...,
         folder_term: _builtins.int = ...,
         rule_counts: Global___RuleCounts | None = ...,
+        spending: Global___Spending | None = ...,
         layers: _builtins.int = ...,
         measures: _builtins.bool = ...,
         lines: Global___LineCounts | None = ...,
@@ -1678,9 +1710,9 @@ class CheckInRequest(_message.Message):
         replays: _builtins.bool = ...,
         rows: _builtins.bytes = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "rule_counts", b"rule_counts", "sighting", b"sighting", "taught", b"taught"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "rule_counts", b"rule_counts", "sighting", b"sighting", "spending", b"spending", "taught", b"taught"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "feedback", b"feedback", "fingerprint", b"fingerprint", "fitting_answers", b"fitting_answers", "folder_term", b"folder_term", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_no_votes", b"has_no_votes", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "rule_counts", b"rule_counts", "set_aside_legs", b"set_aside_legs", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_fields", b"unknown_fields", "unknown_tasks", b"unknown_tasks"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "feedback", b"feedback", "fingerprint", b"fingerprint", "fitting_answers", b"fitting_answers", "folder_term", b"folder_term", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_no_votes", b"has_no_votes", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "rule_counts", b"rule_counts", "set_aside_legs", b"set_aside_legs", "sighting", b"sighting", "spending", b"spending", "stays", b"stays", "taught", b"taught", "unknown_fields", b"unknown_fields", "unknown_tasks", b"unknown_tasks"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -2771,21 +2803,27 @@ class HandInRequest(_message.Message):
     RECEIPT_FIELD_NUMBER: _builtins.int
     FACTORS_FIELD_NUMBER: _builtins.int
     LOSS_FIELD_NUMBER: _builtins.int
+    SPENDING_FIELD_NUMBER: _builtins.int
     factors: _builtins.bytes
     loss: _builtins.float
     """the leg's mean, for reports"""
     @_builtins.property
     def receipt(self) -> Global___Sealed: ...
+    @_builtins.property
+    def spending(self) -> Global___Spending:
+        """with these factors"""
+
     def __init__(
         self,
         *,
         receipt: Global___Sealed | None = ...,
         factors: _builtins.bytes = ...,
         loss: _builtins.float = ...,
+        spending: Global___Spending | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt", "spending", b"spending"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["factors", b"factors", "loss", b"loss", "receipt", b"receipt"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["factors", b"factors", "loss", b"loss", "receipt", b"receipt", "spending", b"spending"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

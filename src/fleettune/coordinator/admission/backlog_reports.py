@@ -5,6 +5,7 @@ from contextlib import nullcontext, suppress
 
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.ledger.records import BacklogReport, Feedback, LineCounts, Paused, RuleCount, RuleCounts
+from fleettune.ledger.spending import Spending
 from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
@@ -59,6 +60,7 @@ class BacklogReporter:
             rule_counts=_rule_counts(request),
             unknown_tasks=some_names(request.unknown_tasks),
             memory_bytes=request.memory_bytes,
+            spending=Spending(request.spending.round, request.spending.bytes),
             unknown_fields=some_names(request.unknown_fields),
             feedback=_feedback(self._ledger.state.devices[name], request),
             unlike_clusters=len(self._ledger.state.clusters) if awaits_founders else 0,

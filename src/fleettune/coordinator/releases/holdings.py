@@ -7,6 +7,7 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.releases.evaluation import evaluation_ticket
 from fleettune.coordinator.releases.measurements import bounded
 from fleettune.ledger.release_records import Holding, Holdings
+from fleettune.ledger.spending import Spending
 from fleettune.ledger.state import Device
 from fleettune.ledger.version import Version
 from fleettune.store.context import Context
@@ -37,7 +38,7 @@ class HoldingsService:
             if not self._limiter.take(name, ledger.now()):
                 raise TryAgain("this device's adapters change too often")
             try:
-                await ledger.propose(Holdings(name, adapters))
+                await ledger.propose(Holdings(name, adapters, Spending(request.spending.round, request.spending.bytes)))
             except StoreUnavailable as error:
                 raise TryAgain(f"the store is unavailable: {error}") from None
         return pb.HoldingsReply()

@@ -96,6 +96,7 @@ def _obstacle(group: Devices, work: Work, site: Site) -> str:
             return f"needs {duration(night.own_s)}{doing}, which is over half of the window"
         spent = night.bytes / night.share_in_window + night.release_bytes
         if group.bytes_a_night and spent > bytes_for_work(group.bytes_a_night):
-            needed_mb, cap_mb = spent * spent / bytes_for_work(spent) / 2**20, group.bytes_a_night / 2**20
+            usable_share = bytes_for_work(spent) / spent
+            needed_mb, cap_mb = spent / usable_share / 2**20, group.bytes_a_night / 2**20
             return f"needs a cap of {needed_mb:,.1f} MB{doing}, and has {cap_mb:,g}"
     return ""

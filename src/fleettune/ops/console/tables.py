@@ -71,7 +71,7 @@ def device_rows(digest: Digest, now: float, text: str, stage: str) -> list[Devic
     """Those in that stage, if one is given, whose name, kind or cluster holds the text. The most left comes first."""
     state, rows = digest.state, []
     for name, device in state.devices.items():
-        kind, at = digest.kinds.get(name, ""), stage_of(state, device, now)
+        kind, at = device.kind, stage_of(state, device, now)
         words = f"{name} {kind} {state.title(device.cluster) if device.cluster else ''}"
         if stage in ("", at) and text.lower() in words.lower():
             reason = "revoked" if device.revoked else device.excuse or device.pause

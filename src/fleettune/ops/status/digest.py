@@ -21,7 +21,6 @@ NIGHTS_REMEMBERED = 2
 class Digest:
     def __init__(self, state: State) -> None:
         self.listeners: list[Callable[[lines.AnyLine], None]] = []
-        self.kinds: dict[str, str] = {}
         self._merges: dict[int, list[tuple[str, int, array[int]]]] = {}
         """Each version's cluster, its number and its updates' numbers, by night."""
         self._begin_at(state)
@@ -29,7 +28,6 @@ class Digest:
     def _begin_at(self, state: State) -> None:
         """Begins at a snapshot. In the middle of a round, its trend covers only what follows."""
         self.state, self.trends = state, Trends(lambda cluster: self.state.title(cluster))
-        self.kinds |= {name: each.backlog_report.kind for name, each in state.devices.items() if each.backlog_report}
         if state.round.open:
             since_s = state.time - state.round.opened_at
             self.trends.nights[state.round.number] = Trend(state.store_time - since_s, merged=[(since_s, 0.0)])
@@ -45,9 +43,7 @@ class Digest:
         self.trends.hear(line)
         for listener in self.listeners:
             listener(line)
-        if isinstance(line, lines.BacklogReport):
-            self.kinds[line.device] = line.device_kind
-        elif isinstance(line, lines.Version) and line.merged:
+        if isinstance(line, lines.Version) and line.merged:
             numbers = array("q", (int(update.removeprefix("u")) for update in line.merged))
             self._merges.setdefault(line.night, []).append((line.cluster, line.version, numbers))
         elif isinstance(line, lines.Opened):

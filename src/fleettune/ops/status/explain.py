@@ -36,7 +36,7 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
     if (device := state.devices.get(name)) is None:
         raise UserError(f"No device named {name!r} is enrolled: check the name, or enroll it.")
     stage, leg = stage_of(state, device, now), state.legs.get(device.leg or 0)
-    saved, left, kind = device.position, device.unsaved, digest.kinds.get(name)
+    saved, left, kind = device.position, device.unsaved, device.kind or None
     pending = (each.leg for cluster in state.clusters.values() for each in cluster.pending.values())
     unmerged = [each.update_id for each in pending if each.assignment.device == name]
     standing = {"done": "done", "waiting": STAGES[stage] if state.round.open else "unfinished"}.get(

@@ -89,7 +89,7 @@ def progress(digest: Digest, now: float, close_at_share: float) -> Progress:
     state = digest.state
     this, trend = state.round, digest.trends.nights[state.round.number]
     devices = {name: device for name, device in state.devices.items() if not device.revoked}
-    tally = Counter((digest.kinds.get(name), stage_of(state, device, now)) for name, device in devices.items())
+    tally = Counter((device.kind or None, stage_of(state, device, now)) for device in devices.values())
     stages = {stage: sum(number for (_, at), number in tally.items() if at == stage) for stage in STAGES}
     elapsed_s = (now if this.open else this.closed_at) - this.opened_at
     left, pace = sum(device.remaining for device in devices.values()), pace_of(trend, elapsed_s)
@@ -114,7 +114,7 @@ def progress(digest: Digest, now: float, close_at_share: float) -> Progress:
         feedback=by_task_and_round(state),
         stages=stages,
         stages_by_kind=_by_kind(tally),
-        clusters=_clusters(state, trend),
+        clusters=cluster_views(state, trend),
         questions=questions(state),
         refusals=dict((trend.refusals + excuses).most_common()),
         counted_from_s=trend.merged[0][0],
@@ -211,7 +211,7 @@ def _set_aside(state: State, name: str) -> dict[str, int]:
     return dict(examples)
 
 
-def _clusters(state: State, trend: Trend) -> list[ClusterView]:
+def cluster_views(state: State, trend: Trend) -> list[ClusterView]:
     sizes = Counter(name for own in state.devices.values() if not own.revoked for name in {own.cluster, *own.pulls})
     views = []
     for name, cluster in state.clusters.items():
