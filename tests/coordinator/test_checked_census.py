@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from fleettune.coordinator.clusters import checking, founding
-from fleettune.coordinator.clusters.clustering import FEWEST_TO_DISCOVER, centres_message
+from fleettune.coordinator.clusters.clustering import FEWEST_TO_DISCOVER, centres_message, is_census_due
 from fleettune.coordinator.clusters.fingerprints import Report, Sighting, Witness
 from fleettune.coordinator.clusters.regrouping import Regrouper, awaits_callers
 from fleettune.coordinator.clusters.stored_centres import CentreCache, noisier
@@ -72,7 +72,7 @@ def test_a_checked_clusters_groups_are_stored_with_more_noise_and_handed_out_wit
 
 def test_the_ledger_has_what_each_cluster_was_checked_by():
     checks = [each.check for each in first_night(TASKS, 0.0)[0].state.clusters.values()]
-    assert len(checks) == len(TASKS) and all(each.devices > 25 and each.odds <= checking.APART for each in checks)
+    assert len(checks) == len(TASKS) and all(each.devices > 25 and each.odds <= -wire.SURE / 2 for each in checks)
 
 
 def test_a_later_census_adds_no_centre_to_a_checked_cluster():
@@ -195,3 +195,59 @@ def test_a_large_fleets_first_census_waits_for_half_of_it_for_a_tenth_of_the_win
         )
     )
     assert not awaits_callers(fleet.state, census, Settings(), now)
+
+
+def test_two_tasks_are_not_joined_on_the_word_of_one_that_the_other_outweighs():
+    witnesses = {f"a{row}": witness(6, 3.75) for row in range(20)} | {f"b{row}": witness(-5.5, 6) for row in range(10)}
+    groups = [[name for name in witnesses if name.startswith(task)] for task in "ab"]
+    assert [sorted(task.devices) for task in checking.tasks_of(groups, witnesses)] == list(map(sorted, groups))
+
+
+class HalfLate:
+    """Half of a fleet has called. Its devices give these odds to every centre, whatever their tasks."""
+
+    def __init__(self, odds: float, close_at_share: float = 1.0) -> None:
+        self.fleet, self._odds = Fleet(), odds
+        self.fleet.regrouper = Regrouper(close_at_share=close_at_share)
+        self.fleet.begin_night(f"van{row}" for row in range(2 * FEWEST_TO_DISCOVER))
+        self.call(range(FEWEST_TO_DISCOVER))
+
+    def call(self, rows: range) -> None:
+        for row in rows:
+            self.fleet.stray(f"van{row}", noised(tokens(labelled("bank", 100, Random(row))), row))
+
+    def hear(self, now: float) -> None:
+        """Takes as many steps as a whole check has, and one more."""
+        state, reports = self.fleet.state, self.fleet.reports
+        for _ in range(checking.HEARINGS + 2):
+            for row, name in enumerate(reports):
+                odds_C = np.full(len(state.all_centres), self._odds + row % 2 / 2)
+                sighting = Sighting(0, 100, wire.encode_evidence(odds_C))
+                reports[name] = reports[name]._replace(grouping=state.grouping, sighting=sighting)
+            if record := self.fleet.regrouper.next_record(state, reports, now):
+                self.fleet.write(record)
+
+    @property
+    def founders(self) -> list[int]:
+        return [each.check.devices for each in self.fleet.state.clusters.values()]
+
+
+def test_a_first_census_that_is_in_doubt_is_taken_again_once_the_rest_of_the_fleet_has_called():
+    (late := HalfLate(odds=0.5)).hear(now=0)
+    late.hear(now=359)
+    assert not late.founders and is_census_due(late.fleet.state)
+    late.call(range(FEWEST_TO_DISCOVER, 2 * FEWEST_TO_DISCOVER))
+    late.hear(now=359)
+    assert late.founders == [2 * FEWEST_TO_DISCOVER]
+
+
+def test_a_first_census_that_is_in_doubt_waits_for_a_tenth_of_the_window_at_most():
+    (late := HalfLate(odds=0.5)).hear(now=0)
+    late.hear(now=360)
+    assert late.founders == [FEWEST_TO_DISCOVER]
+
+
+@pytest.mark.parametrize(("odds", "close_at_share"), [(5, 1), (0.5, 0.5)], ids=["no doubt", "the rest are not needed"])
+def test_a_first_census_does_not_wait_for_devices_that_it_can_do_without(odds, close_at_share):
+    (late := HalfLate(odds, close_at_share)).hear(now=0)
+    assert late.founders == [FEWEST_TO_DISCOVER]

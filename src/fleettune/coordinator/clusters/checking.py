@@ -1,7 +1,8 @@
 """Finds a large fleet's first tasks, and checks them by the answers that their devices share. Pure functions.
 
 The devices weigh some centres, and those that say the same of them make a small group. Each group's centre is then
-proposed, and weighed in turn. Two groups are one task unless their devices find that they have no answers in common.
+proposed, and weighed in turn. Two groups are joined only if their devices find that likelier than not. A task that is
+cut in two can be united by the operator, and two that have trained one adapter cannot be parted.
 journal/checked-census.md has the measurements, and the designs that lost.
 """
 
@@ -23,8 +24,8 @@ USUAL_BLUR = 0.05
 """A fleet of small devices gets fewer groups, so that their centres have about this much noise at most."""
 FAVOURITES = 0.04
 """How far a device's favourite answers move each value. A large device then weighs little more than a middling one."""
-APART = -wire.SURE / 2
-"""The log-odds, over all their centres, at which two groups are different tasks."""
+ENOUGH_EXAMPLES = 100
+"""The fewest with which a group founds a cluster. With fewer, an adapter of its own is worse than a shared one."""
 CERTAIN = 2 * wire.SURE
 """A group with these log-odds that it has another's answers joins it, though it may have stock ones of its own too."""
 MOST_SURE = 0.8
@@ -39,6 +40,8 @@ class Task(NamedTuple):
     """The log-odds that it is one task with the likeliest other."""
     groups: list[int]
     """The indices of the groups that it joins."""
+    is_settled: bool
+    """Whether the devices were sure of each choice to join or part two sides that could both have had a cluster."""
 
     @property
     def is_firm(self) -> bool:
@@ -73,7 +76,7 @@ def even_centre(points: wire.Points) -> bytes:
 
 
 def tasks_of(groups: Sequence[list[str]], witnesses: Mapping[str, Witness]) -> list[Task]:
-    """Joins the groups, the likeliest first, until every two are `APART`. The largest task comes first.
+    """Joins the groups, the likeliest first, until no two are likelier one task than two. The largest task comes first.
 
     The witnesses have weighed the groups' own centres. A device that has not is left out.
     """
@@ -84,12 +87,16 @@ def tasks_of(groups: Sequence[list[str]], witnesses: Mapping[str, Witness]) -> l
     owned = [np.arange(len(groups)) == index for index, group in enumerate(members) if group]
     members = [group for group in members if group]
     words = [_word_of(group, said, examples) for group in members]
+    guessed_C = np.zeros(len(groups), bool)
     while members:
         words_TC, owned_TC = np.stack(words), np.stack(owned)
         one_way_TT = words_TC @ owned_TC.T
         np.fill_diagonal(one_way_TT, -np.inf)
         odds_TT = one_way_TT + one_way_TT.T
-        may_join_TT = (odds_TT > APART) | (one_way_TT >= CERTAIN)
+        may_join_TT = (odds_TT > 0) | (one_way_TT >= CERTAIN)
+        is_large_T = owned_TC @ sizes_C >= ENOUGH_EXAMPLES
+        is_sure_TT = (abs(odds_TT) >= wire.SURE) | (np.maximum(one_way_TT, one_way_TT.T) >= CERTAIN)
+        is_guess_TT = np.outer(is_large_T, is_large_T) & ~is_sure_TT
         if not may_join_TT.any():
             break
         means_TT = words_TC @ (owned_TC * sizes_C).T / (owned_TC @ sizes_C)
@@ -97,6 +104,7 @@ def tasks_of(groups: Sequence[list[str]], witnesses: Mapping[str, Witness]) -> l
         kept, joined = sorted(np.unravel_index(likeliest, odds_TT.shape))
         members[kept] += members.pop(joined)
         owned[kept] |= owned.pop(joined)
+        guessed_C |= owned[kept] & is_guess_TT[kept, joined]
         words.pop(joined)
         words[kept] = _word_of(members[kept], said, examples)
     centres = [even_centre(points_of(group, witnesses)) for group in members]
@@ -106,6 +114,7 @@ def tasks_of(groups: Sequence[list[str]], witnesses: Mapping[str, Witness]) -> l
             centre=centres[row],
             odds=float(odds_TT[row].max()),
             groups=np.flatnonzero(owned[row]).tolist(),
+            is_settled=not (guessed_C[owned[row]].any() or is_guess_TT[row].any()),
         )
         for row, group in enumerate(members)
     ]

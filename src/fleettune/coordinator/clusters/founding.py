@@ -12,6 +12,7 @@ import numpy as np
 
 from fleettune.coordinator.clusters import checking
 from fleettune.coordinator.clusters.bisection import divide, mean_of, twins
+from fleettune.coordinator.clusters.checking import ENOUGH_EXAMPLES
 from fleettune.coordinator.clusters.clustering import is_checking, is_small
 from fleettune.coordinator.clusters.fingerprints import Witness
 from fleettune.coordinator.clusters.proposing import MOST_CENTRES, centre_of, distinct, kinds_of
@@ -19,8 +20,6 @@ from fleettune.ledger.records import CensusCheck, NewCluster, Regroup
 from fleettune.ledger.state import State
 from fleettune.wire import fingerprint as wire
 
-ENOUGH_EXAMPLES = 100
-"""The fewest with which a group founds a cluster. With fewer, an adapter of its own is worse than a shared one."""
 MOST_DEPOTS = 16
 """Into which a task is divided by form, before twins are sought in the largest part."""
 UNHEARD = 0.5

@@ -79,6 +79,8 @@ class _Census:
     hearings: int = 1
     groups: list[list[str]] = field(default_factory=list)
     """In a check: the devices of which each proposed centre is the mean."""
+    awaits_roster: bool = False
+    """Whether its check has left a doubt, and it waits for the devices that have not called."""
 
     def hear_anew(self, now: float) -> None:
         self.deadline = max(self.deadline, min(now + HEARING_S, self.latest))
@@ -96,7 +98,8 @@ class _Census:
 class Regrouper:
     """Chooses the next change to the clusters. It remembers the census under way, and who has founded one tonight."""
 
-    def __init__(self, discover_tasks: bool | None = True) -> None:
+    def __init__(self, discover_tasks: bool | None = True, close_at_share: float = 1.0) -> None:
+        self._close_at_share = close_at_share
         self._discover_tasks, self._night, self._foundings = discover_tasks, 0, Counter[str]()
         self._silent: dict[str, int] = {}
         """The strays that missed a hearing, each with its `stray_since`. No later one waits for them."""
@@ -105,6 +108,8 @@ class Regrouper:
         self._weighed: Set[bytes] = frozenset()
         """The fingerprints for which a census has founded nothing, among these clusters on this night."""
         self._among: object = None
+        self._doubted_in = 0
+        """The round in which a first census has waited for the roster. It does so once."""
         self.census: _Census | None = None
 
     def next_record(self, state: State, reports: Mapping[str, Report], now: float) -> Regroup | Retire | None:
@@ -121,6 +126,11 @@ class Regrouper:
             if any(state.devices[name].stray_since != self._silent[name] for name in strays & self._silent.keys()):
                 self._silent = {}  # one is back, and those that it needs for a quorum may be too
             self.census = _Census(state.number, strays, now + HEARING_S, now + state.round.window_s / 10)
+        if self.census.awaits_roster:
+            if self._may_hear_more(state, now):
+                return None
+            self.census = None  # the next begins afresh, with all who have called meanwhile
+            return self.next_record(state, reports, now)
         census, heard = self.census, {name: each for name, each in reports.items() if each.grouping == state.grouping}
         since = {name: state.devices[name].stray_since for name in census.strays if name not in heard}
         if any(_is_rehearsing(state, name, now) for name in since):
@@ -155,6 +165,11 @@ class Regrouper:
                 census.hearings, census.deadline = census.hearings + 1, now + HEARING_S
                 centres = [checking.even_centre(checking.points_of(each, witnesses)) for each in census.groups]
                 return Regroup(state.grouping, {}, [], "a census checks its groups", centres, is_check=True)
+        if is_checking(state) and self._doubted_in != self._night and self._may_hear_more(state, now):
+            census.awaits_roster = not all(each.is_settled for each in checking.tasks_of(census.groups, witnesses))
+            if census.awaits_roster:
+                self._doubted_in = self._night
+                return Regroup(state.grouping, {}, [], "a census is in doubt, and waits for more devices to call")
         self.census = None
         fingerprints = [] if must_declare(state, self._discover_tasks) else [x.fingerprint for x in reports.values()]
         record, founders = founding.judge(state, witnesses, fingerprints, quorum, census.groups)
@@ -166,6 +181,13 @@ class Regrouper:
         missed = sorted(since.keys() - self._missed)
         self._missed.update(missed)
         return replace(record, counted=census.began_in, missed=missed)
+
+    def _may_hear_more(self, state: State, now: float) -> bool:
+        """Whether a first census may still wait for devices without which the round would not close."""
+        if state.centres or now >= state.round.opened_at + state.round.window_s / 10:
+            return False
+        count = FleetCensus.of(state)
+        return count.reported < min(ENOUGH_CALLERS, self._close_at_share * (count.enrolled - count.unexpected))
 
 
 def _is_rehearsing(state: State, name: str, now: float) -> bool:
@@ -192,7 +214,8 @@ def _retirement(state: State) -> Retire | None:
 
 async def keep_clusters(view: FleetView, settings: Settings, leads: Callable[[], bool]) -> NoReturn:
     """Takes a census whenever a stray waits for one, or the fingerprints have changed."""
-    ledger, state, regrouper, seen = view.ledger, view.ledger.state, Regrouper(settings.discover_tasks), None
+    ledger, state, seen = view.ledger, view.ledger.state, None
+    regrouper = Regrouper(settings.discover_tasks, settings.close_at_share)
     while True:
         await asyncio.sleep(0.05)
         if not (state.round.open and leads()):
@@ -217,7 +240,8 @@ async def keep_clusters(view: FleetView, settings: Settings, leads: Callable[[],
                 await ledger.latest()
         if regrouper.census and ledger.now() > asked_at + LOST_AFTER_S:  # no stray is heard while the store is out
             regrouper.census.hear_anew(ledger.now())
-        await asyncio.sleep(pause_s if regrouper.census or not state.centres else max(pause_s, CENSUS_EVERY_S))
+        is_pressing = not regrouper.census.awaits_roster if regrouper.census else not state.centres
+        await asyncio.sleep(pause_s if is_pressing else max(pause_s, CENSUS_EVERY_S))
 
 
 async def _lands(view: FleetView, record: Regroup | Retire) -> bool:
