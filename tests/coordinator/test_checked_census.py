@@ -16,6 +16,7 @@ from fleettune.coordinator.settings import Settings
 from fleettune.device.training.gradient import labels_of
 from fleettune.device.training.sharing import shared_answers
 from fleettune.ledger import records
+from fleettune.ops.status.unnamed_work import questions
 from fleettune.wire import fingerprint as wire
 from tests.support.fleets import SKETCHER, Fleet, Night, SimulatedDevice, noised
 from tests.support.tasks import LIKE_LABELS, day_of, declare, labelled, tokens
@@ -251,3 +252,13 @@ def test_a_first_census_that_is_in_doubt_waits_for_a_tenth_of_the_window_at_most
 def test_a_first_census_does_not_wait_for_devices_that_it_can_do_without(odds, close_at_share):
     (late := HalfLate(odds, close_at_share)).hear(now=0)
     assert late.founders == [FEWEST_TO_DISCOVER]
+
+
+def test_status_asks_about_a_cut_that_the_census_was_not_sure_of_until_it_is_mended():
+    fleet, centre = Fleet(), wire.encode_centre(np.zeros(wire.WIDTH))
+    founded = [records.NewCluster(centre, None, check=records.CensusCheck(20, odds)) for odds in (-1.0, -9.0, -1.0)]
+    fleet.write(records.Regroup(0, {}, founded, ""))
+    question = questions(fleet.state)[-1]
+    assert question.startswith("Are c1 and c3 different tasks?") and "`fleettune retire c3 --into c1`" in question
+    fleet.write(records.Retire("c3", "", nearest="c1"))
+    assert not any("different tasks" in each for each in questions(fleet.state))

@@ -5,11 +5,12 @@ from heapq import nlargest
 from fleettune.ledger.state import State
 from fleettune.ops.status.data_health import NAMED
 from fleettune.ops.status.words import plural
+from fleettune.wire.fingerprint import SURE
 from fleettune.wire.refusals import Reason
 
 
 def questions(state: State) -> list[str]:
-    return [*_about_waiting_work(state), *_about_unnamed_clusters(state)]
+    return [*_about_waiting_work(state), *_about_unnamed_clusters(state), *_about_doubtful_cuts(state)]
 
 
 def _about_waiting_work(state: State) -> list[str]:
@@ -37,4 +38,17 @@ def _about_unnamed_clusters(state: State) -> list[str]:
     return [
         f"Which task is {' or '.join(unnamed)}? If it is one of its own, run `fleettune name {which} NAME`. If it is "
         f"part of another, run `fleettune retire {which} --into TASK`. If two tasks share it, declare both."
+    ]
+
+
+def _about_doubtful_cuts(state: State) -> list[str]:
+    """A first census keeps two groups apart when it cannot tell, since only a cut can be mended."""
+    unnamed = {name: state.clusters[name].check for name in state.centres if not state.clusters[name].label}
+    doubted = [name for name, check in unnamed.items() if check and check.odds > -SURE]
+    if len(doubted) < 2:
+        return []
+    larger, smaller = ("OTHER", "CLUSTER") if doubted[2:] else doubted
+    return [
+        f"Are {' and '.join(doubted)} different tasks? The census could not tell, so it kept them apart. If two do "
+        f"the same work, run `fleettune retire {smaller} --into {larger}`. If not, name them."
     ]
