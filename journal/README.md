@@ -101,6 +101,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Many passes in one product](many-passes.md): small passes at the cost of full ones, each scaled apart; folding the factors.
 - [The GPU](gpu.md): an engine for many passes at once, tested on a CPU; what its host can feed it.
 - [The GPU on the worker](gpu-on-the-worker.md): cores beside it, larger products, FP8, and a new engine that has not run on one.
+- [Ready for a GPU](ready-for-a-gpu.md): a gate on loss that chance cannot move, rehearsed faults, evaluation sets at 1B, and the plan for the kernels.
 - [Codecs](codecs.md): how few bits a tensor can travel in.
 - [Transport](transport.md): why a device speaks gRPC without grpcio.
 - [Company networks](company-networks.md): proxies, what `h2` costs, and the byte cap's reserve.

@@ -820,4 +820,5 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2302 | [The least slow device spent the whole budget](2302-the-least-slow-device-spent-the-whole-budget.md) | mended |
 | 2303 | [A replay was counted short, and the audit called that a breach](2303-a-replay-was-counted-short.md) | mended |
 | 2360 | [At the usual cut, an LFM2 device sent a fixed code for each three tokens](2360-lfm2-sent-a-fixed-code-for-three-tokens.md) | mended |
+| 2370 | [A GPU whose driver was slow to start never began](2370-a-gpu-whose-driver-was-slow-never-began.md) | mended |
 | 2470 | [A pair of store nodes never gave way to all three](2470-a-pair-never-gave-way-to-all-three.md) | mended |
