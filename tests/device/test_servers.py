@@ -17,7 +17,7 @@ ADDRESSES = ["dead", "live"]
 @pytest.mark.parametrize("call", [calls.HELLO, calls.HAND_IN])
 def test_a_device_is_back_within_one_pause_of_a_crowds_end_however_long_it_lasted(monkeypatch, call, crowded_s):
     slept: list[float] = []
-    monkeypatch.setattr(Servers, "rest", lambda _, seconds: slept.append(seconds))
+    monkeypatch.setattr(Servers, "rest", lambda _, seconds, failures: slept.append(seconds))
 
     def answer(address: str, asked: calls.Call, request: object, timeout_s: float) -> object:
         if address == "dead":
