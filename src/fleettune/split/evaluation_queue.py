@@ -14,7 +14,7 @@ from fleettune.wire.refusals import Crowded, TryAgain
 
 MOST_WAITING = 256
 """Each has one of the server's spare connections."""
-HOLD_S = 10.0
+HOLD_S = 20.0
 """A device that has waited so long asks for another ticket, which may be for a server with less to do."""
 PATIENCE_S = 60.0
 

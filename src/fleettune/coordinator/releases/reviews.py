@@ -24,6 +24,8 @@ log = logging.getLogger(__name__)
 LOOK_EVERY_S = 0.25
 CALL_S = 3 * LONGEST_WAIT_S
 """Voters call until they have a ticket. Once none has come for so long, the rest are taken not to be coming."""
+COUNTING_REST = 3
+"""Clusters' votes are counted in turn, with rests of so many times as long, since voters need the coordinator too."""
 LEAST_S = 10.0
 """What voters get even if the window ends sooner: from the first ticket, and again from each vote."""
 
@@ -69,6 +71,7 @@ async def review_nights(
     state = ledger.state
     measure_s = settings.measure_s if settings.devices_vote else 0.0
     reviewing: dict[str, asyncio.Task[None]] = {}
+    counting = asyncio.Lock()
 
     async def review(name: str, cluster: Cluster, measuring: Measuring) -> None:
         def subject() -> tuple[str, str, str]:
@@ -101,10 +104,16 @@ async def review_nights(
                 )
                 if now >= latest:
                     break
-                to_count = Votes.of(state, name), still_expected(state, measuring, began_at, now)
-                if to_count != counted and not await asyncio.to_thread(judging.could_change, *to_count):
-                    break
-                counted = to_count
+                async with counting:
+                    if not is_wanted():
+                        return
+                    started = ledger.now()
+                    to_count = Votes.of(state, name), still_expected(state, measuring, began_at, started)
+                    if to_count != counted and not await asyncio.to_thread(judging.could_change, *to_count):
+                        break
+                    counted = to_count
+                    if took_s := ledger.now() - started:
+                        await asyncio.sleep(COUNTING_REST * took_s)
                 await ledger.changed(sequence, LOOK_EVERY_S)
             if is_wanted():
                 await record(name, by_set)

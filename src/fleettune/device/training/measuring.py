@@ -11,14 +11,14 @@ from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.disk import Disk
 from fleettune.device.examples.erasing import Erased, Permit
 from fleettune.device.limits import Limits, measuring_bytes
-from fleettune.device.servers import Servers
+from fleettune.device.servers import CROWD_HEAD_START, Servers
 from fleettune.device.training.evaluation import Known, losses_under
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, Tokens
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import KEPT_ROUNDS, MOST_MEASURED
 from fleettune.wire.link import Link
-from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
@@ -146,6 +146,8 @@ def vote(servers: Servers, measurer: Measurer, disk: Disk, night: int, limits: L
             new_E, before_E, base_F = measurer.measure(reply.ticket, examples, examples, fresh)
         except (Refused, TryAgain) as failure:
             log.debug("could not measure version %d: %s", request.version, failure)
+            if isinstance(failure, Crowded):  # its queue has seconds of work
+                failures = max(failures, CROWD_HEAD_START)
             if not (isinstance(failure, Refused) and failure.reason == Reason.BYTE_CAP):  # which it is awaited to say
                 servers.back_off(failures)
                 request.version, failures = 0, failures + 1
