@@ -25,8 +25,8 @@ TASKS = tuple(LIKE_LABELS)
 
 
 @cache
-def first_night(tasks: tuple[str, ...], favour: float) -> tuple[Fleet, Night]:
-    dice, fleet = Random(1), Fleet(discovers=None)
+def first_night(tasks: tuple[str, ...], favour: float, any_labels: bool = False) -> tuple[Fleet, Night]:
+    dice, fleet = Random(1), Fleet(discovers=None, any_labels=any_labels)
     sizes = [max(wire.TELLING, min(400, round(120 * dice.lognormvariate(0, 1)))) for _ in range(100)]
     days = {f"van{row}": labelled(tasks[row % len(tasks)], size, dice, favour) for row, size in enumerate(sizes)}
     return fleet, fleet.night(days)
@@ -43,7 +43,7 @@ def test_like_labelling_tasks_each_get_one_cluster_on_the_first_night(tasks, fav
 
 @pytest.mark.parametrize("favour", [0.0, 0.8], ids=["even labels", "two favourites on each device"])
 def test_a_labelling_task_that_turns_up_after_the_census_waits_until_it_is_declared(favour):
-    fleet, dice = first_night.__wrapped__(TASKS[:2], favour)[0], Random(8)
+    fleet, dice = first_night.__wrapped__(TASKS[:2], favour, any_labels=True)[0], Random(8)
     days = {f"{task}{row}": labelled(task, 120, dice, favour) for task in TASKS for row in range(6)}
     night = fleet.night(days)
     assert [*night.unplaced] == [name for name in days if name.startswith("trip")]
@@ -53,7 +53,7 @@ def test_a_labelling_task_that_turns_up_after_the_census_waits_until_it_is_decla
 
 
 def test_a_cluster_that_a_later_census_founds_does_not_take_in_a_like_task():
-    fleet, dice = Fleet(discovers=None), Random(9)
+    fleet, dice = Fleet(discovers=None, any_labels=True), Random(9)
     fleet.night({f"van{row}": day_of("chat", 60, row) for row in range(FEWEST_TO_DISCOVER)})
     assert fleet.night({f"bank{row}": labelled("bank", 200, dice) for row in range(12)}).trained == {
         ("bank", "c2"): 2400

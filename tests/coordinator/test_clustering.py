@@ -8,6 +8,7 @@ from fleettune.coordinator.clusters.fingerprints import FingerprintCache, Report
 from fleettune.coordinator.clusters.proposing import MOST_CENTRES
 from fleettune.coordinator.clusters.regrouping import EMPTY_ROUNDS, MOST_FOUNDINGS
 from fleettune.coordinator.clusters.stored_centres import CentreCache
+from fleettune.coordinator.settings import Settings
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.choosing import Chooser
 from fleettune.lab.workloads import kestrel
@@ -213,10 +214,10 @@ def test_no_fleet_gets_more_centres_than_the_most():
 
 def test_a_device_that_chooses_is_given_the_centres_until_it_has_the_latest():
     state = Script("a").state
-    assert centres_for(pb.CheckInRequest(), state, CentreCache()) is None
-    centres = centres_for(pb.CheckInRequest(grouping=0), state, CentreCache()).centres
+    assert centres_for(pb.CheckInRequest(), state, CentreCache(), Settings()) is None
+    centres = centres_for(pb.CheckInRequest(grouping=0), state, CentreCache(), Settings()).centres
     assert centres.clusters == ["c1", "c2"]
-    assert centres_for(pb.CheckInRequest(grouping=centres.grouping), state, CentreCache()) is None
+    assert centres_for(pb.CheckInRequest(grouping=centres.grouping), state, CentreCache(), Settings()) is None
 
 
 def test_a_device_is_in_the_cluster_of_its_latest_work_as_soon_as_its_last_update_is_saved():

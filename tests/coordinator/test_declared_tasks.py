@@ -77,7 +77,7 @@ def test_a_task_that_no_census_founds_in_a_large_fleet_waits_until_it_is_declare
     ("days", "trained"),
     [
         ([chats(96), CODES], {"chats": 96, "codes": 120}),
-        ([chats(15), chats(15) * 4], {"chats": 60}),
+        ([chats(15), chats(15) * 4], {"chats": 75}),
         ([chats(wire.TELLING)], {"chats": wire.TELLING - 1}),
     ],
     ids=["one task behind another", "texts that have voted", "too few once one is held back"],

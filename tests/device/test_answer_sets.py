@@ -15,7 +15,7 @@ from fleettune.ops.operator import task_samples
 from fleettune.ops.operator.task_samples import Sample
 from fleettune.ops.status.unnamed_work import questions
 from tests.support import placing
-from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, SimulatedDevice
+from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, SimulatedDevice, declaration
 from tests.support.servers import running_servers
 from tests.support.tasks import LIKE_LABELS, day_of, declare, labelled
 
@@ -127,31 +127,67 @@ def test_copied_answers_train_with_their_task_though_their_sketches_fit_another_
     assert clusters_of(fleet, asked(120, True, Random(1))) == {"c2"}
 
 
-def sample_of(day: Day, are_labels: bool | None = None) -> Sample:
-    return Sample.of(Examples.of(pairs_of(day), ENCODER), SKETCHER, ENCODER, are_labels)
+def sample_of(day: Day, has_all_labels: bool | None = None) -> Sample:
+    return Sample.of(Examples.of(pairs_of(day), ENCODER), SKETCHER, ENCODER, has_all_labels)
 
 
-@pytest.mark.parametrize(
-    ("task", "are_labels"), [("damage", True), ("repair", True), ("chat", False), ("route", False)]
-)
-def test_only_answers_that_look_like_labels_are_stored_unless_the_operator_says_otherwise(task, are_labels):
-    day = day_of(task, 20)
-    assert [bool(sample_of(day, word).answer_set.hashes) for word in (None, True, False)] == [are_labels, True, False]
+@pytest.mark.parametrize(("task", "kind"), [("damage", "labels"), ("chat", "any"), ("route", "any")])
+def test_only_the_operator_says_that_a_file_has_all_labels_and_free_text_stores_no_answer(task, kind):
+    sets = [sample_of(day_of(task, 20), word).answer_set for word in (None, True, False)]
+    assert [each.kind for each in sets] == [kind, "all_labels", "any"]
+    assert [bool(each.hashes) for each in sets] == [kind != "any", True, False]
 
 
-def test_labels_that_every_prompt_lists_are_stored_and_words_copied_from_one_prompt_are_not():
+def test_labels_that_every_prompt_lists_are_stored_and_words_copied_from_one_prompt_are_not_labels():
     words = [each.split()[0] + each.split()[1] for each in LIKE_LABELS["bank"]]
     listed = [("", (f"Is note {row} one of {', '.join(words[:4])}?", words[row % 4])) for row in range(20)]
     copied = [("", (f"Note {row} has the word {words[row]}. Which?", words[row])) for row in range(20)]
-    assert sample_of(listed).answer_set.hashes and not sample_of(copied).answer_set.hashes
+    assert sample_of(listed).answer_set.kind == "labels" and sample_of(copied).answer_set.copied_share == 1
 
 
-def test_a_file_with_too_many_answers_is_free_text_and_cannot_be_called_labels(monkeypatch):
+def test_a_file_with_too_many_answers_is_a_sample_and_cannot_be_called_labels(monkeypatch):
     monkeypatch.setattr(task_samples, "MOST_LABELS", 10)
     day = labelled("bank", 300, Random(7))
-    assert not sample_of(day).answer_set.hashes
+    assert sample_of(day).answer_set.kind == "sample"
     with pytest.raises(UserError, match="at most 10 labels, not 30"):
-        sample_of(day, are_labels=True)
+        sample_of(day, has_all_labels=True)
+
+
+def with_all_labels(task: str) -> Fleet:
+    """Its file has each label once."""
+    fleet, pairs = Fleet(discovers=None), {pair[1]: pair for pair in pairs_of(labelled(task, 300, Random(0)))}
+    fleet.write(declaration(fleet.state, task, [*pairs.values()], has_all_labels=True))
+    return fleet
+
+
+def test_several_labels_in_common_do_not_join_a_task_whose_labels_are_all_declared():
+    day = labelled("trip", 120, Random(2))
+    for label, every in zip(LIKE_LABELS["bank"], (5, 7, 11), strict=False):
+        day = answered(day[1:], label, every)
+    assert clusters_of(with_all_labels("bank"), day) == {""}
+
+
+def test_other_labels_that_never_repeat_do_not_join_a_task_whose_labels_are_all_declared():
+    def each_once(task: str) -> Day:
+        return [*{pair[1]: (task, pair) for pair in pairs_of(labelled(task, 300, Random(1)))}.values()]
+
+    assert [clusters_of(with_all_labels("bank"), each_once(task)) for task in ("bank", "trip")] == [{"c1"}, {""}]
+
+
+def test_a_depot_with_a_few_unusual_labels_of_a_declared_task_trains_there():
+    unusual = ["the parcel was left out in the rain all night", "the driver could not find the door of the shop"]
+    usual = labelled("bank", 300, Random(0))
+    declare(fleet := Fleet(discovers=None), "bank", answered(answered(usual, unusual[0], 97), unusual[1], 101))
+    day = answered(answered(labelled("bank", 60, Random(1)), unusual[0], 1), unusual[1], 2)
+    assert clusters_of(fleet, day) == {"c1"}
+
+
+def test_corrections_to_a_label_that_the_file_lacks_train_where_the_device_has_trained_that_label():
+    fleet, dice = declaring("bank"), Random(4)
+    assert not fleet.night({"desk": answered(labelled("bank", 90, dice), "a new one", every=9)}).unplaced
+    corrections = answered(labelled("bank", 16, dice), "a new one", every=1)
+    night = fleet.night({"desk": corrections, "till": corrections})
+    assert night.trained == {("bank", "c1"): 16} and [*night.unplaced] == ["till"]
 
 
 async def test_a_real_device_keeps_undeclared_labels_and_status_asks_until_a_file_has_them(tmp_path):

@@ -5,8 +5,11 @@ import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from itertools import accumulate, pairwise
+from pathlib import Path
 from random import Random
+from tempfile import TemporaryDirectory, mkdtemp
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +19,7 @@ from fleettune.coordinator.clusters.fingerprints import Report, Sighting
 from fleettune.coordinator.clusters.regrouping import Regrouper
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training import voting
+from fleettune.device.training.answer_record import AnswerRecord
 from fleettune.device.training.choosing import Chooser, Losses
 from fleettune.device.training.gradient import Sketcher
 from fleettune.lab.workloads.fleet import Member, Scenario
@@ -40,6 +44,7 @@ class Model(NamedTuple):
 
 
 SKETCHER, ENCODER = SMALL = Model(Sketcher(BaseModel(SMALL_MODEL)), Encoder(SMALL_MODEL))
+_DISKS = TemporaryDirectory()
 
 
 def noised(examples: list, seed: int, model: Model = SMALL) -> bytes:
@@ -48,10 +53,15 @@ def noised(examples: list, seed: int, model: Model = SMALL) -> bytes:
 
 
 def declaration(
-    state: State, label: str, pairs: list, cluster: str | None = None, model: Model = SMALL
+    state: State,
+    label: str,
+    pairs: list,
+    cluster: str | None = None,
+    model: Model = SMALL,
+    has_all_labels: bool | None = None,
 ) -> records.Declare:
     """As `fleettune task` makes it."""
-    sample = Sample.of(Examples.of(pairs, model.encoder), model.sketcher, model.encoder)
+    sample = Sample.of(Examples.of(pairs, model.encoder), model.sketcher, model.encoder, has_all_labels)
     centre = wire.encode_centre(sample.mean_D)
     return records.Declare(state.grouping, label, centre, cluster, answer_set=sample.answer_set)
 
@@ -82,7 +92,15 @@ class SeededBallots:
 
 
 class SimulatedDevice:
-    def __init__(self, day: Day, seed: int, losses: Losses | None = None, model: Model = SMALL) -> None:
+    def __init__(
+        self,
+        day: Day,
+        seed: int,
+        losses: Losses | None = None,
+        model: Model = SMALL,
+        record: AnswerRecord | None = None,
+    ) -> None:
+        self.record = record
         self.examples, self.tasks, self.first, self._seed, self._model = Examples(), [], 0, seed, model
         self.day: Day = []
         for task, (prompt, completion) in day:
@@ -92,7 +110,7 @@ class SimulatedDevice:
                 self.day.append((task, (prompt, completion)))
         unnamed = [""] * len(self.tasks)
         self.chooser = Chooser(
-            model.sketcher, self.examples, unnamed, losses, SeededBallots(seed), lambda: model.encoder
+            model.sketcher, self.examples, unnamed, losses, SeededBallots(seed), lambda: model.encoder, record
         )
         self._fingerprints, self.waited = {}, set()
 
@@ -143,9 +161,28 @@ class Fleet:
     With `losses`, every cluster that has been trained in counts as having a release from the next night on.
     """
 
-    def __init__(self, discovers: bool | None = True, losses: Losses | None = None, model: Model = SMALL) -> None:
+    def __init__(
+        self,
+        discovers: bool | None = True,
+        losses: Losses | None = None,
+        model: Model = SMALL,
+        any_labels: bool | None = None,
+    ) -> None:
+        """As in the other rigs, a fleet that sets `discover_tasks` takes any labels unless told otherwise."""
+        self._any_labels = discovers is not None if any_labels is None else any_labels
         self.state, self.reports, self.regrouper = State(), dict[str, Report](), Regrouper(discovers)
         self._discovers, self._losses, self._model, self.released = discovers, losses, model, set[str]()
+
+    def record_of(self, name: str) -> AnswerRecord:
+        """That device's, for one night."""
+        return AnswerRecord(self._disks / name, self.state.devices[name].old_release_clusters)
+
+    def wipe(self, name: str) -> None:
+        (self._disks / name).unlink(missing_ok=True)
+
+    @cached_property
+    def _disks(self) -> Path:
+        return Path(mkdtemp(dir=_DISKS.name))
 
     def write(self, record: records.AnyRecord) -> None:
         verdict = rules.apply(self.state, self.state.sequence + 1, 0, records.Envelope(record, 0, 0))
@@ -188,14 +225,15 @@ class Fleet:
         """The first devices call in `waves` of these sizes, each of which finishes before the next is switched on."""
         self.begin_night(days)
         night, number = Night(), self.state.round.number
+        seeds = {name: zlib.crc32(f"{name} {number}".encode()) for name in days}
         devices = [
-            (name, SimulatedDevice(day, zlib.crc32(f"{name} {number}".encode()), self._losses, self._model))
+            (name, SimulatedDevice(day, seeds[name], self._losses, self._model, self.record_of(name)))
             for name, day in days.items()
         ]
         for start, stop in pairwise([0, *accumulate(waves), len(devices)]):
             while calling := [(name, each) for name, each in devices[start:stop] if each.first < len(each.tasks)]:
                 for name, device in calling:
-                    centres = clustering.centres_message(self.state)
+                    centres = clustering.centres_message(self.state, self._any_labels)
                     centres.released.extend(self.released & {*centres.clusters} if self._losses else ())
                     self._check_in(name, device, centres, night)
                 self.regroup()
@@ -222,6 +260,9 @@ class Fleet:
             device.first = run.stop
             return
         stop = device.chooser.leg_stop(centres, device.first, cluster)
+        for tied in device.chooser.tied_answers(centres):
+            device.record.tie(*tied)
+        device.record.note_trained(cluster, device.chooser.labels_E[device.first : stop], centres)
         night.trained.update((task, cluster) for task in device.tasks[device.first : stop])
         night.examples[cluster] += device.examples.some(device.first, stop)
         night.homes[name], device.first = (device.tasks[stop - 1], cluster), stop

@@ -54,6 +54,7 @@ class Servers:
         )
         if role == "coordinator":  # most tests declare no task
             settings.setdefault("discover_tasks", True)
+            settings.setdefault("any_labels", settings["discover_tasks"] is True)
         run = import_module(f"fleettune.{role}.server").run
         self.contexts[name] = context
         self.tasks[name] = asyncio.create_task(

@@ -135,6 +135,7 @@ def running_site(
         usual = [
             "coordinator.idle_call_s=0.3",
             *(["coordinator.discover_tasks=true"] if discovers else []),
+            *(["coordinator.any_labels=true"] if discovers and command is FLEETTUNE else []),
             *(of_this_release if command is FLEETTUNE else []),
         ]
         assignments = [f"--set={each}" for each in (*usual, *settings)]

@@ -36,6 +36,9 @@ class Settings:
     discover_tasks: bool | None = None
     """Unset, a fleet of 40 devices or more finds its own tasks, and a smaller one trains only those that you declare.
     With true, a fleet of any size finds them. With false, none does, and all work joins the nearest cluster."""
+    any_labels: bool = False
+    """Whether a cluster that you have not declared takes any work that looks like its own, though it may be another
+    task with other labels. Otherwise, after its first night, only a device's own record ties labelling work to it."""
     files: Files | None = None
     """How devices' followed files are written: "append", "replace" or "unique". Until it is said, repeats wait."""
     quorum: int = 3

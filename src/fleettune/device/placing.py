@@ -13,6 +13,7 @@ from fleettune.device.examples.erasing import Permit
 from fleettune.device.examples.tasks import home_after_retraining
 from fleettune.device.limits import Limits, measuring_bytes
 from fleettune.device.servers import Servers
+from fleettune.device.training.answer_record import AnswerRecord
 from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.evaluation import Known, losses_under
 from fleettune.device.training.fingerprint import Fingerprints
@@ -58,6 +59,7 @@ class Placing:
             self._sketcher, disk.fingerprint, lambda: self.centres.founded_at, lambda: self.centres.labels
         )
         self._ballots = self._fingerprints.ballots
+        self._record = AnswerRecord(disk.fingerprint.with_suffix(".answers"), hello.old_release_clusters)
         self._known: Known = {}
         self._standing = 0, False
         """The digest of the next run's first example, and whether that run is surely no cluster's."""
@@ -73,12 +75,16 @@ class Placing:
     def key(self) -> int | None:
         """Changes whenever `clusters_of` may. None while there is no cluster."""
         owned = tuple(each for each in zip(self.centres.clusters, self.centres.centres, strict=True) if each[0])
-        return hash((owned, frozenset(self.centres.labels.items()))) if owned else None
+        answers = tuple(each.SerializeToString() for each in self.centres.answer_sets)
+        return hash((owned, frozenset(self.centres.labels.items()), answers)) if owned else None
 
     def clusters_of(self, examples: Examples, tasks: Sequence[str]) -> list[str]:
         """The cluster of each of some consecutive examples, which is blank if its work is surely no cluster's."""
-        chooser = Chooser(self._sketcher, examples, tasks, self._losses, self._ballots, cache(self._encoder))
+        reader = cache(self._encoder)
+        chooser = Chooser(self._sketcher, examples, tasks, self._losses, self._ballots, reader, self._record)
         clusters, latest = chooser.clusters(self.centres), self._latest
+        for cluster, labels_E in chooser.tied_answers(self.centres):
+            self._record.tie(cluster, labels_E)
         unnamed = [index for index, task in enumerate(tasks) if not task]
         self._has_strays = chooser.has_strays(self.centres)
         if chooser.are_few:
@@ -97,7 +103,8 @@ class Placing:
         """Sketches the examples that are in memory."""
         self._cluster = backlog.cluster
         losses, reader = (None, None) if self._cluster else (self._losses, self._encoder)
-        self.chooser = Chooser(self._sketcher, backlog.examples, backlog.tasks, losses, encoder=reader)
+        examples, tasks = backlog.examples, backlog.tasks
+        self.chooser = Chooser(self._sketcher, examples, tasks, losses, encoder=reader, record=self._record)
 
     def release(self) -> None:
         """Lets go of the examples, since two readings may not fit in memory."""
@@ -136,10 +143,13 @@ class Placing:
         self._servers.rest(reply.stray_wait_s)
 
     def leg_stop(self, first: int, cluster: str) -> int:
-        """Where a leg in that cluster must end."""
+        """Returns where a leg in that cluster must end, and notes the answers that it will train there."""
         if cluster == self._cluster:
-            return self.chooser.next_stray(self.centres, first)
-        return self.chooser.leg_stop(self.centres, first, cluster)
+            stop = self.chooser.next_stray(self.centres, first)
+        else:
+            stop = self.chooser.leg_stop(self.centres, first, cluster)
+        self._record.note_trained(cluster, self.chooser.labels_E[first:stop], self.centres)
+        return stop
 
     def _encoder(self) -> Encoder:
         """It is too large to keep while the device trains."""

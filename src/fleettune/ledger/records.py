@@ -1,7 +1,7 @@
 """What can be written to the ledger. A record is only a proposal: the rules decide, from its place in the log."""
 
 import math
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
@@ -278,14 +278,13 @@ class Start(msgspec.Struct, frozen=True, array_like=True):
 
 
 class AnswerSet(msgspec.Struct, frozen=True, array_like=True):
-    """The answers in the file from which a task was declared: see `device/training/answer_sets.py`."""
+    """What the operator has said of a task's answers: see `AnswerSet` in `wire/fleet.proto`."""
 
-    hashes: bytes
-    """Four bytes for each different answer."""
-    coverage: float
-    """The share of the task's examples that are likely to give one of them."""
-    short_share: float = 1.0
-    """A task of free text has no hashes. This share of its different answers are short and no copies, as labels are."""
+    kind: Literal["sample", "labels", "all_labels", "any"]
+    hashes: bytes = b""
+    """Four bytes for each different answer in its file."""
+    copied_share: float | None = None
+    """The share of those that are copied from their prompts, unless they are labels."""
 
 
 class Declare(Record, frozen=True):
@@ -586,6 +585,8 @@ class Republish(Record, frozen=True):
 class NameCluster(Record, frozen=True):
     cluster: str
     label: str
+    takes_any_answer: bool = False
+    """The operator's word that work which looks like the cluster's is its own, whatever its labels are."""
 
 
 class Legs(msgspec.Struct, frozen=True, array_like=True):

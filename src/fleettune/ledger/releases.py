@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from fleettune.ledger import lineage, panel, stints
 from fleettune.ledger import release_records as r
-from fleettune.ledger.records import NameCluster
+from fleettune.ledger.records import AnswerSet, NameCluster
 from fleettune.ledger.release_state import Trial, lot
 from fleettune.ledger.review import Review
 from fleettune.ledger.state import Cluster, State
@@ -137,6 +137,8 @@ def name_cluster(state: State, record: NameCluster) -> str | None:
             other.label = ""
     cluster.former_labels = tuple(sorted({*cluster.former_labels, cluster.label} - {"", record.label}))
     cluster.label = record.label
+    if record.takes_any_answer:
+        cluster.answer_set = AnswerSet("any")
     state.grouping += 1
     return None
 

@@ -11,6 +11,7 @@ from collections import abc as _abc
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
 from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 import builtins as _builtins
 import sys
 import typing as _typing
@@ -2193,9 +2194,7 @@ class Centres(_message.Message):
         """the clusters that a census has found to be different tasks, by such evidence"""
 
     @_builtins.property
-    def answer_sets(self) -> _containers.RepeatedCompositeFieldContainer[Global___AnswerSet]:
-        """of each cluster that trains only declared tasks"""
-
+    def answer_sets(self) -> _containers.RepeatedCompositeFieldContainer[Global___AnswerSet]: ...
     @_builtins.property
     def groups(self) -> _containers.RepeatedCompositeFieldContainer[Global___GroupCentres]: ...
     def __init__(
@@ -2249,34 +2248,72 @@ Global___GroupCentres: _TypeAlias = GroupCentres  # noqa: Y015
 
 @_typing.final
 class AnswerSet(_message.Message):
-    """The answers in the file from which the operator declared a task."""
+    """What is known of the answers of a cluster, or of one that was retired into it."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
+    class _Kind:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _KindEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[AnswerSet._Kind.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        UNDECLARED: AnswerSet._Kind.ValueType  # 0
+        """a census or an earlier release made it, and the operator has not said"""
+        FIRST_NIGHT: AnswerSet._Kind.ValueType  # 1
+        """likewise, on its census's night, or on any with coordinator.any_labels"""
+        SAMPLE: AnswerSet._Kind.ValueType  # 2
+        """declared from a file whose answers seldom repeat, so they may be labels or free text"""
+        LABELS: AnswerSet._Kind.ValueType  # 3
+        """declared from a file of labels, and it may have more"""
+        ALL_LABELS: AnswerSet._Kind.ValueType  # 4
+        """the operator says that it has no others"""
+        ANY: AnswerSet._Kind.ValueType  # 5
+        """it takes whatever looks like it"""
+
+    class Kind(_Kind, metaclass=_KindEnumTypeWrapper): ...
+    UNDECLARED: AnswerSet.Kind.ValueType  # 0
+    """a census or an earlier release made it, and the operator has not said"""
+    FIRST_NIGHT: AnswerSet.Kind.ValueType  # 1
+    """likewise, on its census's night, or on any with coordinator.any_labels"""
+    SAMPLE: AnswerSet.Kind.ValueType  # 2
+    """declared from a file whose answers seldom repeat, so they may be labels or free text"""
+    LABELS: AnswerSet.Kind.ValueType  # 3
+    """declared from a file of labels, and it may have more"""
+    ALL_LABELS: AnswerSet.Kind.ValueType  # 4
+    """the operator says that it has no others"""
+    ANY: AnswerSet.Kind.ValueType  # 5
+    """it takes whatever looks like it"""
+
     CLUSTER_FIELD_NUMBER: _builtins.int
     HASHES_FIELD_NUMBER: _builtins.int
-    COVERAGE_FIELD_NUMBER: _builtins.int
-    SHORT_SHARE_FIELD_NUMBER: _builtins.int
+    KIND_FIELD_NUMBER: _builtins.int
+    SOURCE_FIELD_NUMBER: _builtins.int
+    COPIED_SHARE_FIELD_NUMBER: _builtins.int
     cluster: _builtins.str
     hashes: _builtins.bytes
-    """four bytes for each different answer"""
-    coverage: _builtins.float
-    """the share of the task's examples that are likely to give one of them"""
-    short_share: _builtins.float
-    """without hashes, the task is free text, and this share of its answers are like labels"""
+    """four bytes for each different answer in the operator's file"""
+    kind: Global___AnswerSet.Kind.ValueType
+    source: _builtins.str
+    """that cluster, or the retired one"""
+    copied_share: _builtins.float
+    """of those answers, the share that are copied from their prompts"""
     def __init__(
         self,
         *,
         cluster: _builtins.str = ...,
         hashes: _builtins.bytes = ...,
-        coverage: _builtins.float = ...,
-        short_share: _builtins.float = ...,
+        kind: Global___AnswerSet.Kind.ValueType = ...,
+        source: _builtins.str = ...,
+        copied_share: _builtins.float | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_copied_share", b"_copied_share", "copied_share", b"copied_share"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "coverage", b"coverage", "hashes", b"hashes", "short_share", b"short_share"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_copied_share", b"_copied_share", "cluster", b"cluster", "copied_share", b"copied_share", "hashes", b"hashes", "kind", b"kind", "source", b"source"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__copied_share: _TypeAlias = _typing.Literal["copied_share"]  # noqa: Y015
+    _WhichOneofArgType__copied_share: _TypeAlias = _typing.Literal["_copied_share", b"_copied_share"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__copied_share) -> _WhichOneofReturnType__copied_share | None: ...
 
 Global___AnswerSet: _TypeAlias = AnswerSet  # noqa: Y015
 

@@ -244,7 +244,7 @@ class Fleet:
         return ["unshare", "--mount", "sh", "-c", " && ".join([*mounts, 'exec "$@"']), "sh"]
 
     def _init(self) -> None:
-        discovery = () if self.options.declares else ("coordinator.discover_tasks=true",)
+        discovery = () if self.options.declares else ("coordinator.discover_tasks=true", "coordinator.any_labels=true")
         settings = (*discovery, *self.store.settings, *self.options.settings)
         words = [*(f"--host={host}" for host in HOSTS), *(f"--set={each}" for each in settings)]
         words += [f"--model={self.options.model}"] if self.options.model else []

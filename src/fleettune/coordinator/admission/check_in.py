@@ -138,7 +138,7 @@ class CheckInService:
             raise Refused(device.excuse, "too many of its updates in a row were refused or lost tonight")
         if answer := await self._replay_first(name, device, request):
             return answer
-        if first := clustering.centres_for(request, state, self._view.centres):
+        if first := clustering.centres_for(request, state, self._view.centres, self._settings):
             return first
         if wait := await self._wait_if_stray(name, device, request):
             return wait

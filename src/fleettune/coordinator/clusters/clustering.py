@@ -5,11 +5,10 @@ A *stray* is a device whose next examples may fit no cluster. Before there are a
 
 from itertools import islice
 
-from msgspec.structs import asdict
-
 from fleettune.coordinator.clusters.proposing import quorum
 from fleettune.coordinator.clusters.stored_centres import CentreCache
 from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.coordinator.settings import Settings
 from fleettune.ledger.state import Device, State
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
@@ -43,7 +42,8 @@ def is_checking(state: State) -> bool:
     return state.is_checking and not state.centres
 
 
-def centres_message(state: State) -> pb.Centres:
+def centres_message(state: State, any_labels: bool = False) -> pb.Centres:
+    """With `any_labels`, clusters that are not declared take work on every night as on their first."""
     names, centres = zip(*state.all_centres, strict=True) if state.all_centres else ((), ())
     heirs = {each.label: state.heir(name) for name, each in state.clusters.items() if each.label}
     labels = {label: name for label, name in heirs.items() if name in state.centres}
@@ -61,28 +61,37 @@ def centres_message(state: State) -> pb.Centres:
         is_check=is_checking(state),
         checked=[name for name in state.centres if state.clusters[name].check],
         heirs={name: state.heir(name) for name in founded_at if name not in state.centres},
-        answer_sets=_answer_sets(state),
+        answer_sets=_answer_sets(state, any_labels),
         groups=[pb.GroupCentres(centre=at, centres=groups[each]) for at, each in owned if each in groups],
     )
 
 
-def _answer_sets(state: State) -> list[pb.AnswerSet]:
-    """A cluster also has those of the tasks retired into it. With an undeclared one, it takes any answer."""
-    takes_any = {state.heir(name) for name, each in state.clusters.items() if not each.answer_set}
-    return [
-        pb.AnswerSet(cluster=state.heir(name), **asdict(each.answer_set))
-        for name, each in state.clusters.items()
-        if each.answer_set and state.heir(name) in state.centres.keys() - takes_any
-    ]
+def _answer_sets(state: State, any_labels: bool) -> list[pb.AnswerSet]:
+    """A cluster also has those of the tasks retired into it."""
+    sets = []
+    for name, cluster in state.clusters.items():
+        if state.heir(name) not in state.centres:
+            continue
+        known = pb.AnswerSet(cluster=state.heir(name), source=name)
+        if declared := cluster.answer_set:
+            kind = pb.AnswerSet.Kind.Value(declared.kind.upper())
+            known.MergeFrom(pb.AnswerSet(kind=kind, hashes=declared.hashes, copied_share=declared.copied_share))
+        elif any_labels or (not cluster.ended and cluster.first_chosen_in in (None, state.round.number)):
+            known.kind = pb.AnswerSet.FIRST_NIGHT
+        sets.append(known)
+    return sets
 
 
-def centres_for(request: pb.CheckInRequest, state: State, cache: CentreCache) -> pb.CheckInReply | None:
+def centres_for(
+    request: pb.CheckInRequest, state: State, cache: CentreCache, settings: Settings
+) -> pb.CheckInReply | None:
     """The centres to send to a device that chooses its cluster, unless it has chosen among these."""
     if not request.HasField("grouping") or request.grouping == state.grouping:
         return None
     if not cache.has_proposed(state):
         return pb.CheckInReply(call_again_s=STRAY_WAIT_S)
-    return pb.CheckInReply(centres=centres_message(cache.restored(state)))
+    any_labels = settings.any_labels or settings.discover_tasks is False
+    return pb.CheckInReply(centres=centres_message(cache.restored(state), any_labels))
 
 
 def cluster_for(request: pb.CheckInRequest, state: State, last: str | None = None) -> str | None:

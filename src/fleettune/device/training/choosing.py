@@ -1,14 +1,17 @@
 """Chooses the cluster for each run of a device's examples: by their sketches, or by loss if those leave a doubt."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cache, partial
 from itertools import pairwise, takewhile
+from statistics import fmean
 from typing import NamedTuple
 
 import numpy as np
 
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training import answer_sets
+from fleettune.device.training.answer_record import AnswerRecord
+from fleettune.device.training.answer_sets import Kind
 from fleettune.device.training.evidence import evidence
 from fleettune.device.training.gradient import Sketcher, labels_of
 from fleettune.device.training.likeness import Likeness, misfits, nearest_to_each
@@ -115,8 +118,9 @@ class Chooser:
         losses: Losses | None = None,
         ballots: Ballots | None = None,
         encoder: Callable[[], Encoder] | None = None,
+        record: AnswerRecord | None = None,
     ) -> None:
-        self._ballots, self._encoder = ballots, encoder
+        self._ballots, self._encoder, self._record = ballots, encoder, record
         self._sketcher, self._examples, self._tasks, self._losses = sketcher, examples, tasks, losses
         self._forms_EF = np.empty((len(examples), wire.OWN_FORM.stop), np.float16)
         self._labels_E = np.empty(len(examples), "<u8")
@@ -139,9 +143,30 @@ class Chooser:
             )
         ]
 
+    def tied_answers(self, centres: pb.Centres) -> Iterator[tuple[str, np.ndarray]]:
+        """Yields clusters with the hashes of answers that a fact ties to them, and not their sketches alone.
+
+        The facts are the application's name for their task, answers in common, and a cluster's first night.
+        """
+        first_nights = {each.cluster for each in self._known(centres) if each.kind == Kind.FIRST_NIGHT}
+        for run in self._runs:
+            choice = self._choice(run, centres)
+            if choice.is_surely_stray or (self.are_few and not run.task):
+                continue
+            start, stop = (run.start, run.stop) if run.task else self._middle_of(run)
+            names_E = np.array(self._clusters_in(run, centres)[start - run.start : stop - run.start])
+            sure = choice.candidates[:1] if run.task or choice.gives_its_answers else ()
+            for name in first_nights.union(sure).intersection(names_E.tolist()):
+                yield name, self._labels_E[start:stop][names_E == name]
+
     def has_strays(self, centres: pb.Centres) -> bool:
         """Whether some examples that name no task are surely no cluster's."""
         return any(self._choice(run, centres).is_surely_stray for run in self._runs if not run.task)
+
+    @property
+    def labels_E(self) -> np.ndarray:
+        """A hash of each example's answer."""
+        return self._labels_E
 
     @property
     def are_few(self) -> bool:
@@ -242,6 +267,9 @@ class Chooser:
         best = choice.candidates[0]
         is_whole_task = best in centres.checked or not blurs_C[names_C == best].all()
         is_stray = bool(sighting) and choice.odds < (-AT_HOME if is_whole_task else AT_HOME)
+        if is_stray and choice.gives_its_answers:  # a depot's odd mix of a task's own labels is still that task
+            owners = answer_sets.owners(self._labels_E[self._answers(start, stop)], self._known(centres))
+            is_stray = not answer_sets.is_most(fmean(best in each for each in owners))
         is_sure = is_stray and choice.odds <= -wire.SURE
         if is_sure:
             mean_D = self._sketcher.mean(self._examples.some(start, min(stop, start + PIECE)))
@@ -274,7 +302,7 @@ class Chooser:
     def _among_clusters(self, run: Run, centres: pb.Centres, evidence_C: np.ndarray) -> Choice:
         """The likely cluster that fits best.
 
-        If the run lacks that one's answers, then one whose labels it gives, or one of free text that would refuse any.
+        If the run lacks that one's answers, then one whose labels it gives, or one whose answers are copies too.
         """
         names_C, centres_CD = np.array(centres.clusters), wire.decode_centres(centres.centres)
         names = [*dict.fromkeys(str(names_C[index]) for index in np.argsort(-evidence_C) if names_C[index])]
@@ -293,8 +321,8 @@ class Chooser:
             )
 
         choice = among([name for name in names if odds[name] >= max(odds.values()) - DOUBT])
-        unlike_labels = {each.cluster for each in centres.answer_sets if each.short_share < 1 / 2 and not each.hashes}
-        sharing = [name for name in names if gives.get(name, name in unlike_labels) and odds[name] > -wire.SURE]
+        copying = {each.cluster for each in centres.answer_sets if answer_sets.is_most(each.copied_share)}
+        sharing = [name for name in names if gives.get(name, name in copying and odds[name] > -wire.SURE)]
         return among(sharing) if choice.gives_its_answers is False and sharing else choice
 
     def _fits(self, start: int, stop: int, centres: pb.Centres) -> tuple[np.ndarray, dict[str, bool]]:
@@ -303,14 +331,19 @@ class Chooser:
         owned = [centre for centre, name in zip(centres.centres, names_C, strict=True) if name]
         misfits_C = np.full(len(names_C), np.inf)
         misfits_C[names_C != ""] = misfits(*sample, wire.decode_centres(owned), wire.blurs(owned))
-        short = cache(partial(self._short_share, start, stop))
-        gives = answer_sets.verdicts(self._labels_E[self._different(start, stop)], short, centres.answer_sets)
-        if centres.groups and stop - start >= wire.TELLING and not self._are_quotes(start, stop):
+        copied, known = cache(partial(self._copied_share, start, stop)), self._known(centres)
+        quoting = stop - start >= SHORTEST and self._are_quotes(start, stop)
+        gives = answer_sets.verdicts(self._labels_E[self._different(start, stop)], quoting, copied, known)
+        if centres.groups and stop - start >= wire.TELLING and not quoting:
             misfits_C -= group_credits(*sample, centres)
             is_checked_C = np.isin(range(len(names_C)), [each.centre for each in centres.groups])
             may_fit = names_C[~is_checked_C | (misfits_C <= WORST_MISFIT)]
-            gives |= {name: False for name in centres.clusters if name not in may_fit}
+            latest = (each.cluster for each in centres.answer_sets if each.kind == Kind.FIRST_NIGHT)
+            gives |= {name: False for name in latest if name not in may_fit}
         return misfits_C, gives
+
+    def _known(self, centres: pb.Centres) -> Sequence[pb.AnswerSet]:
+        return self._record.known(centres) if self._record else centres.answer_sets
 
     def _evidence(self, start: int, stop: int, centres_CD: np.ndarray, blurs_C: np.ndarray) -> np.ndarray:
         """C. Copies of an example may be the task's nature or only this device's, so the better reading counts.
@@ -327,12 +360,12 @@ class Chooser:
             [evidence(self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C) for rows in samples], 0
         )
 
-    def _short_share(self, start: int, stop: int) -> float | None:
+    def _copied_share(self, start: int, stop: int) -> float | None:
         """None if the rows are too few to tell, or their text cannot be read."""
         if not self._encoder or stop - start < SHORTEST // 2:
             return None
         spread = [self._examples[row] for row in range(start, stop, 1 + (stop - start) // PIECE)]
-        return answer_sets.short_share(spread, self._encoder())
+        return answer_sets.copied_share(spread, self._encoder())
 
     def _are_quotes(self, start: int, stop: int) -> bool:
         return are_quotes(self._examples.some(start, min(stop, start + PIECE)))

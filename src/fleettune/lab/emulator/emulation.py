@@ -87,6 +87,7 @@ def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
     settings.setdefault("coordinator", {}).setdefault("idle_call_s", _IDLE_CALL_S)
     if not workload.declared_tasks:  # no server is told what they are, however small the fleet
         settings["coordinator"].setdefault("discover_tasks", True)
+        settings["coordinator"].setdefault("any_labels", True)  # no operator is there to ask
     settings.setdefault("aggregator", {})["ledger_rounds"] = workload.nights + 2  # the audit reads every record
     if options.model:
         settings["model"] = as_setting(options.model, Path.home() / ".cache" / "fleettune")

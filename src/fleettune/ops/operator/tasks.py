@@ -24,7 +24,8 @@ from fleettune.model.tokens import Encoder
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import session, versions
 from fleettune.ops.operator.notes import Note
-from fleettune.ops.operator.task_samples import Sample, count_labels
+from fleettune.ops.operator.task_samples import Sample, count_answers
+from fleettune.ops.status.unnamed_work import waiting_work
 from fleettune.store.client import Store
 from fleettune.store.follower import Ledger
 from fleettune.store.labels import VERSION, Label
@@ -40,10 +41,10 @@ class Declared(NamedTuple):
     is_new: bool
     dropped: float
     """The share of an imported adapter's norm for which the deployment's rank had no room."""
-    labels: int = 0
-    """How many different answers it has, if it is a labelling task."""
-    coverage: float = 0.0
-    """The share of its work that is likely to give one of those."""
+    answers: int
+    """How many different ones of its file the ledger keeps."""
+    kind: str
+    """That of its `AnswerSet`."""
 
 
 async def declare(
@@ -55,7 +56,7 @@ async def declare(
     adapter: Path | None = None,
     fields: Fields = NO_FIELDS,
     is_apart: bool = False,
-    are_labels: bool | None = None,
+    has_all_labels: bool | None = None,
 ) -> Declared:
     """A cluster that has this name, or that has none and already does such work, becomes the task.
 
@@ -64,11 +65,12 @@ async def declare(
     """
     state, base = ledger.state, versions.base_of(deployment, ledger.state)
     fields = fields.ignoring(deployment.ignore_fields)
-    mean_D, count, answer_set = _sample_of(path, fields, base, deployment.token_limit, state, are_labels)
+    mean_D, count, answer_set = _sample_of(path, fields, base, deployment.token_limit, state, has_all_labels)
     named = next((name for name, cluster in state.clusters.items() if cluster.label == label), None)
     unnamed = {} if is_apart else _unnamed(state)
     cluster = named or _nearest(mean_D, unnamed, wire.NEAR_DECLARED)
-    if cluster and not named and answer_set.hashes and state.clusters[cluster].check:
+    may_be_another = cluster and (state.clusters[cluster].check or waiting_work(state))
+    if may_be_another and not named and answer_set.kind != "any":
         raise UserError(
             f"{cluster} does work like this, but only you can tell whether it has these labels: `fleettune evaluate "
             f"{path} --task {cluster}` shows whether it has learnt them. If so, `fleettune name {cluster} {label}` and "
@@ -115,8 +117,14 @@ async def declare(
         answer_set=answer_set,
     )
     await session.enact(ledger, record, _ADVICE)
-    declared = Declared(cluster=versions.resolve(state, label), examples=count, is_new=cluster is None, dropped=dropped)
-    return declared._replace(labels=count_labels(answer_set), coverage=answer_set.coverage)
+    return Declared(
+        cluster=versions.resolve(state, label),
+        examples=count,
+        is_new=cluster is None,
+        dropped=dropped,
+        answers=count_answers(answer_set),
+        kind=answer_set.kind,
+    )
 
 
 async def retire(ledger: Ledger, task: str, into: str | None = None, note: Note | None = None) -> str | None:
@@ -161,7 +169,7 @@ def _in_doubt(mean_D: np.ndarray, centres: dict[str, list[bytes]]) -> list[str]:
 
 
 def _sample_of(
-    path: Path, fields: Fields, base: BaseModel, token_limit: int, state: State, are_labels: bool | None
+    path: Path, fields: Fields, base: BaseModel, token_limit: int, state: State, has_all_labels: bool | None
 ) -> Sample:
     encoder = Encoder(base.folder, token_limit, state.bare_pairs)
     try:
@@ -173,7 +181,7 @@ def _sample_of(
             f"{path} has {len(examples)} usable examples: give it at least {FEWEST_EXAMPLES}, and better twenty. "
             f"`fleettune check {path}` says what is wrong with any others."
         )
-    return Sample.of(examples, Sketcher(base, state.old_sketches), encoder, are_labels)
+    return Sample.of(examples, Sketcher(base, state.old_sketches), encoder, has_all_labels)
 
 
 def _unnamed(state: State) -> dict[str, list[bytes]]:

@@ -10,15 +10,22 @@ from fleettune.wire.refusals import Reason
 
 
 def questions(state: State) -> list[str]:
-    return [*_about_waiting_work(state), *_about_unnamed_clusters(state), *_about_doubtful_cuts(state)]
+    waiting = _about_waiting_work(state)
+    labels = _about_undeclared_labels(state) if waiting else []
+    return [*waiting, *labels, *_about_unnamed_clusters(state), *_about_doubtful_cuts(state)]
 
 
-def _about_waiting_work(state: State) -> list[str]:
-    waiting = {
+def waiting_work(state: State) -> dict[str, int]:
+    """Returns how many examples each device has kept back in the latest round, since they fit no cluster."""
+    return {
         name: max(0, each.backlog_report.total - each.position)
         for name, each in state.devices.items()
         if each.backlog_report and each.excuse == Reason.FITS_NO_CLUSTER and not each.revoked
     }
+
+
+def _about_waiting_work(state: State) -> list[str]:
+    waiting = waiting_work(state)
     if not waiting:
         return []
     devices = ", ".join(f"{name} ({waiting[name]:,})" for name in nlargest(NAMED, waiting, key=waiting.__getitem__))
@@ -28,6 +35,21 @@ def _about_waiting_work(state: State) -> list[str]:
         "new one, declare it with `fleettune task`. If it is one that you have, declare that again from a file that "
         "has their labels too, or start those devices with `--task NAME`."
     ]
+
+
+def _about_undeclared_labels(state: State) -> list[str]:
+    """Labelling work may wait beside any of these clusters, and no device says which."""
+
+    def question(name: str) -> str:
+        label = state.clusters[name].label or "NAME"
+        naming = "" if state.clusters[name].label else f"`fleettune name {name} NAME` and "
+        return (
+            f"Which labels does {state.title(name)} have? Until you say, it takes labelling work only from devices "
+            f"that have trained those labels in it. Run {naming}`fleettune task {label} FILE --labels`, or `fleettune "
+            f"name {name} {label} --any-labels` if all that looks like its work is."
+        )
+
+    return [question(name) for name in state.centres if not state.clusters[name].answer_set]
 
 
 def _about_unnamed_clusters(state: State) -> list[str]:

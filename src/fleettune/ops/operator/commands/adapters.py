@@ -83,18 +83,22 @@ def versions(deployment_file: Path, as_json: bool) -> None:
 @click.command()
 @click.argument("task")
 @click.argument("label", metavar="NAME")
+@click.option("--any-labels", is_flag=True, help="Work that looks like its own joins it, whatever its labels are.")
 @deployment_option
-def name(task: str, label: str, deployment_file: Path) -> None:
+def name(task: str, label: str, any_labels: bool, deployment_file: Path) -> None:
     """Give the cluster TASK, such as c1, a NAME that every command takes and shows."""
     from fleettune.ledger.records import NameCluster
     from fleettune.ops.operator import session, versions
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> None:
-        await session.enact(ledger, NameCluster(versions.resolve(ledger.state, task), label), "choose another name")
+        record = NameCluster(versions.resolve(ledger.state, task), label, takes_any_answer=any_labels)
+        await session.enact(ledger, record, "choose another name")
 
     check_label(label)
     session.on_ledger(deployment_file, work)
     click.echo(f"{task} is now called {label}.")
+    if any_labels:
+        click.echo("Work that looks like its own will join it, even if that is another task with other labels.")
 
 
 @click.command()

@@ -29,7 +29,7 @@ def check_label(label: str) -> None:
 @click.argument("examples", type=PATH)
 @click.option("--from", "adapter", type=PATH, help="A PEFT adapter of the same base model, to start from.")
 @click.option("--apart", is_flag=True, help="No unnamed cluster does this work, however like it one looks.")
-@click.option("--labels/--free-text", default=None, help="What its answers are. By default, what they look like.")
+@click.option("--labels/--free-text", default=None, help="The file has every label of the task, or the task has none.")
 @field_option
 @deployment_option
 @json_option
@@ -43,7 +43,7 @@ def task(
     deployment_file: Path,
     as_json: bool,
 ) -> None:
-    """Declare the task NAME, from a file of twenty or so EXAMPLES. For a labelling task, give every label twice.
+    """Declare the task NAME, from a file of twenty or so EXAMPLES. If it has labels, give each, and --labels.
 
     Its name and its adapter then stay, and devices whose examples are like these join it. Declaring it again replaces
     the examples, keeps the adapter, and brings it back if it was retired.
@@ -61,7 +61,7 @@ def task(
         return click.echo(json.dumps({"name": label} | declared._asdict()))
     how = "a new cluster" if declared.is_new else "which keeps its adapter"
     click.echo(f"{label} is {declared.cluster}, {how}. Its centre is the mean of {declared.examples} examples.")
-    if declared.labels:
+    if declared.answers:
         click.echo(_about_labels(declared))
     if adapter:
         click.echo(f"It starts from {adapter}, which is released as its first version.")
@@ -70,10 +70,12 @@ def task(
 
 
 def _about_labels(declared: "Declared") -> str:
-    rule = f"Its answers are taken for labels. It has {declared.labels}, and work with other labels will wait."
-    if declared.coverage > 1 / 2:
-        return rule
-    return f"{rule} Most come only once: declare it again with every label twice, or with --free-text if it has none."
+    if declared.kind == "all_labels":
+        return f"It has {declared.answers} labels, and work with mostly other labels will wait."
+    return (
+        f"Labelling work that shares fewer than two of its {declared.answers} answers will wait. Does it have labels? "
+        "Then declare it from a file that has them all, with --labels. If it has none, add --free-text."
+    )
 
 
 @click.command()
