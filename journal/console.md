@@ -18,3 +18,29 @@ snapshot but one, through the same code that writes `ledger.jsonl`. It proposes 
 - The loss chart first shared the progress chart's axis, which runs to the forecast end. Early in a night the curves were a
   smear at the left edge. That was plain in the first screenshot, and no test would have said so.
 - The map's eigenvectors took 90 s instead of 1 on crowded cores, because of BLAS threads. The dashboard uses one.
+
+## The answer first
+
+**The problem.** Both pages led with tokens a second, and accuracy was in a tooltip. Neither said which release a device had, and no server knew how many bytes it had used.
+
+They now lead with each task's own figure, its trend, and the decisions that wait. The trend comes from the ledger's last 30 reviews of each cluster, so a report needs no earlier report.
+
+**Where the bytes come from.** Counting them on the servers would miss retries and headers, and would need a sum over every server. The device already counts them for its cap, so it says so.
+
+| Carried by | Why, or why not |
+| --- | --- |
+| A record of its own at each device's finish | 100,000 more records a night, for a display |
+| The check-in for each leg | It misses the last leg, which in a pilot is half of the night |
+| **The first report, each update, and the report of its adapters** | No new record. It misses the vote on a night that is held |
+
+On a real fleet of nine devices, eight agreed with their own histories to 0.01 MB. The ninth, whose night was held, showed 4.6 of 5.8 MB.
+
+**Wrong guesses**, all found by looking at that fleet's fourth night, after the scripted pages had looked right:
+
+- I called any fall "worse". A released night whose ROUGE-L went from 0.655 to 0.649 then got worse in the headline. The verdict has already allowed for chance, so a fall that it passed is now no clear change.
+- I drew the base model on the chart. With a loss of 7.3 there and 0.84 to 0.72 in the nights, the trend was a flat line.
+- A report is written at the verdict, so it showed the whole fleet as lacking the release. A device that has the one before is now only due, until the next round opens.
+- Versions' numbers alone misled: after a hold, the kept release is renumbered above the held one. Each is now named by its night.
+
+**At 100,000 devices** in 500 depots, scripted through the real rules, a look at the fleet takes 3.7 s of one core, and the page is 30 kB. That would have stopped the dashboard from following the ledger, and from hearing heartbeats.
+So a look is taken on another thread, at most a quarter of the time. The report takes 10 s, and its JSON is 48 MB.

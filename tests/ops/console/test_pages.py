@@ -144,7 +144,7 @@ async def test_the_table_of_devices_is_searched_and_paged(page, console_of, tmp_
         await page.get_by_role("link", name="Next").click()
         await page.get_by_text("101 to 130 of 130 devices").wait_for()
         await page.get_by_role("searchbox").fill("K0000")
-        await page.get_by_role("combobox").select_option("refused")
+        await page.get_by_role("combobox", name="State").select_option("refused")
         await page.get_by_role("button").click()
         await page.get_by_text("1 to 1 of 1 device").wait_for()
         assert {"k00007", "too_small", "9,999"} <= set((await page.get_by_role("row").last.inner_text()).split())

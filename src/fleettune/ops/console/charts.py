@@ -8,6 +8,7 @@ import numpy as np
 
 from fleettune.ledger.review import UNIT
 from fleettune.ledger.state import State
+from fleettune.ops.console.results import TaskResult
 from fleettune.ops.status import words
 from fleettune.ops.status.trends import Trend
 
@@ -15,7 +16,8 @@ WIDTH, HEIGHT = 520, 230
 LEFT, RIGHT, TOP, BOTTOM = 46, 500, 14, 206
 MOST_POINTS = 150
 LEAST_LOSS = 1e-3
-FORECAST = "forecast"
+FORECAST, BEFORE = "forecast", "before"
+MOST_NIGHT_TICKS = 6
 
 _TIME_STEPS = (1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21_600, 86_400)
 
@@ -69,13 +71,10 @@ def plot(
     def x(seconds: float) -> float:
         return round(LEFT + (RIGHT - LEFT) * min(max(seconds / until_s, 0), 1), 1)
 
-    def y(value: float) -> float:
-        return round(BOTTOM - (BOTTOM - TOP) * scale.height(value), 1)
-
     return Plot(
-        lines={name: [(x(seconds), y(value)) for seconds, value in points] for name, points in series.items()},
+        lines={name: [(x(seconds), _y(scale, value)) for seconds, value in points] for name, points in series.items()},
         x_ticks=[(x(i * x_step), x_label(i * x_step)) for i in range(int(until_s / x_step) + 1)],
-        y_ticks=[(y(value), label) for value, label in scale.ticks],
+        y_ticks=[(_y(scale, value), label) for value, label in scale.ticks],
         marks=[(x(seconds), text) for seconds, text in marks],
     )
 
@@ -116,6 +115,45 @@ def held_out_plot(state: State) -> Plot:
         series.setdefault(review.cluster, []).append((review.round - first, loss))
     held = [(review.round - first, review.why) for review, _ in measured if review.outcome == "held"]
     return plot(series, 1, for_losses(series), held, x_label=lambda nights: f"night {first + nights:.0f}")
+
+
+def trend_plot(result: TaskResult) -> Plot:
+    """A task's first figure by night, and its predecessor's wherever the line alone would not show that.
+
+    The first night's predecessor is left out of a longer trend. It may be the base model, which would flatten the rest.
+    """
+    figure, first, last = result.figures[0], result.trend[0].night, result.trend[-1].night
+    series = {result.cluster: [(each.night, each.value) for each in result.trend]}
+    start = first - 1 if first == last else first
+    if first == last:
+        series = {BEFORE: [(start, figure.before), (last, figure.value)]} | series
+    elif not result.is_on_evaluation_set:
+        series = {BEFORE: [(each.night, each.before) for each in result.trend[1:]]} | series
+    scale = _around([value for points in series.values() for _, value in points], figure.is_share)
+
+    def x(night: float) -> float:
+        return round(LEFT + (RIGHT - LEFT) * (night - start) / (last - start), 1)
+
+    every = math.ceil((last - first + 1) / MOST_NIGHT_TICKS)
+    return Plot(
+        lines={name: [(x(night), _y(scale, value)) for night, value in points] for name, points in series.items()},
+        x_ticks=[(x(night), f"night {night}") for night in range(last, first - 1, -every)],
+        y_ticks=[(_y(scale, value), label) for value, label in scale.ticks],
+        marks=[(x(each.night), f"night {each.night} was held") for each in result.trend if each.outcome == "held"],
+    )
+
+
+def _around(values: Sequence[float], is_share: bool) -> Scale:
+    """Linear, between the round numbers that enclose the values."""
+    step = _round_step(max(max(values) - min(values), 0.04) / 4)
+    high = math.ceil(max(values) / step)
+    low = min(math.floor(min(values) / step), high - 1)
+    ticks = [(i * step, f"{i * step:.0%}" if is_share else f"{round(i * step, 6):g}") for i in range(low, high + 1)]
+    return Scale(lambda value: (value / step - low) / (high - low), ticks)
+
+
+def _y(scale: Scale, value: float) -> float:
+    return round(BOTTOM - (BOTTOM - TOP) * scale.height(value), 1)
 
 
 def _thinned(points: Points) -> Points:

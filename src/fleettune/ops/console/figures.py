@@ -2,12 +2,14 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
+from types import MappingProxyType
 from typing import Any
 
 from msgspec import Struct, to_builtins
 
 from fleettune.ledger.records import Feedback
 from fleettune.ops.console.devices import DeviceNight, device_nights
+from fleettune.ops.console.morning import Morning
 from fleettune.ops.status.feedback import by_task
 from fleettune.ops.status.trends import Trends
 from fleettune.ops.transcript import lines
@@ -29,8 +31,14 @@ class Nights:
     """What a ledger says of its nights, read once."""
 
     def __init__(
-        self, ledger: lines.Transcript, profiles: Mapping[str, Profile], title: Callable[[str], str] = str
+        self,
+        ledger: lines.Transcript,
+        profiles: Mapping[str, Profile],
+        title: Callable[[str], str] = str,
+        mornings: Mapping[int, Morning] = MappingProxyType({}),
     ) -> None:
+        """`mornings` has how things stood at each night's end, which the lines of one night cannot tell."""
+        self.mornings = dict(mornings)
         self.ledger, self.profiles, self.title = ledger, profiles, title
         self.updates = {line.update: line for line in ledger.of(lines.Update)}
         self.devices = device_nights(ledger)
@@ -83,7 +91,8 @@ def night_figures(nights: Nights, number: int) -> Figures:
         "reviews": [_review(review) for review in ledger.of(lines.Review)],
         "devices": {device: _device(night, opened_at) for device, night in fleet.items()},
     }
-    return {"metrics": _metrics(figures, nights.title)} | figures
+    morning = nights.mornings[number]._asdict() if number in nights.mornings else {}
+    return {"metrics": _metrics(figures, nights.title)} | to_builtins(morning) | figures
 
 
 def _metrics(night: Figures, title: Callable[[str], str]) -> dict[str, float]:

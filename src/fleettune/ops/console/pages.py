@@ -7,6 +7,8 @@ from typing import Any, NamedTuple
 import jinja2
 
 from fleettune.ops.console import charts
+from fleettune.ops.console.fleet import STANDINGS
+from fleettune.ops.console.morning import headline
 from fleettune.ops.status import words
 from fleettune.ops.status.data_health import PROBLEMS
 from fleettune.ops.status.trends import Trend
@@ -33,6 +35,14 @@ def _colour(cluster: str) -> str:
     return f"hue{(int(cluster[1:]) - 1) % COLOURS}" if cluster else "plain"
 
 
+def _size(size: float) -> str:
+    """In the units of a device's byte cap."""
+    for power, unit in (40, "TB"), (30, "GB"):
+        if size >= 1000 * 2 ** (power - 10):
+            return f"{words.brief(size / 2**power)} {unit}"
+    return f"{words.brief(size / 2**20)} MB"
+
+
 _templates = jinja2.Environment(
     loader=jinja2.PackageLoader("fleettune.ops.console"),
     autoescape=True,
@@ -41,8 +51,10 @@ _templates = jinja2.Environment(
     lstrip_blocks=True,
 )
 _templates.globals |= {"frame": charts, "flows": flows, "tally": Counter, "problem_words": PROBLEMS}
+_templates.globals |= {"headline": headline, "standings": STANDINGS}
 _templates.filters |= {
     "colour": _colour,
+    "size": _size,
     "brief": words.brief,
     "number": words.count,
     "duration": words.duration,

@@ -33,7 +33,9 @@ def write_night(reports: Path, nights: Nights, number: int) -> Path:
 def write_report(folder: Path, nights: Nights, report: Figures, page: str | jinja2.Template = "report.html") -> None:
     (folder / "report.json").write_text(json.dumps(report, indent=1) + "\n")
     drawn = [_drawn(nights, night) for night in report["nights"]]
-    (folder / "report.html").write_text(render(page, nights.title, report=report, nights=drawn), encoding="utf-8")
+    morning = nights.mornings[drawn[-1]["night"]] if drawn else None
+    html = render(page, nights.title, report=report, nights=drawn, morning=morning)
+    (folder / "report.html").write_text(html, encoding="utf-8")
 
 
 def _drawn(nights: Nights, night: Figures) -> Figures:

@@ -1,19 +1,49 @@
 """The rows of the dashboard's list of nights and its table of devices."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
 from fleettune.ledger.review import Review
-from fleettune.ledger.state import State
-from fleettune.ops.status.digest import Digest
+from fleettune.ledger.state import Device, State
+from fleettune.ops.console.fleet import DeviceFacts, Fleet, device_facts
 from fleettune.ops.status.stages import Stage, stage_of
 
 PAGE_ROWS = 100
+ORDERS = {"": "the most left first", "bytes": "the most bytes first"}
+
+
+class Page(NamedTuple):
+    rows: Sequence[Any]
+    first: int
+    found: int
+
+    @classmethod
+    def of(cls, every_row: Sequence[Any], first: int) -> "Page":
+        return cls(every_row[first : first + PAGE_ROWS], first, len(every_row))
+
+    @property
+    def turns(self) -> dict[str, int]:
+        """The first row of each page beside this one."""
+        previous = {"Previous": max(self.first - PAGE_ROWS, 0)} if self.first else {}
+        return previous | ({"Next": self.first + PAGE_ROWS} if self.first + PAGE_ROWS < self.found else {})
+
+
+class DeviceQuery(NamedTuple):
+    """What is asked of the table of devices. An empty field allows any."""
+
+    text: str
+    """A part of the name, the kind or the cluster."""
+    stage: str
+    standing: str
+    kind: str
+    depot: str
+    order: str
 
 
 class NightSummary(msgspec.Struct):
@@ -37,7 +67,7 @@ class NightRow(NamedTuple):
 
 class DeviceRow(NamedTuple):
     name: str
-    kind: str
+    facts: DeviceFacts
     stage: Stage
     reason: str
     cluster: str | None
@@ -67,13 +97,31 @@ def _summary(path: Path, written_at: int) -> NightSummary:
     return msgspec.json.decode(path.read_bytes(), type=_Report).nights[0]
 
 
-def device_rows(digest: Digest, now: float, text: str, stage: str) -> list[DeviceRow]:
-    """Those in that stage, if one is given, whose name, kind or cluster holds the text. The most left comes first."""
-    state, rows = digest.state, []
+def device_page(state: State, fleet: Fleet, now: float, asked: DeviceQuery, first: int) -> Page:
+    """Returns a page of the devices that match all that is asked."""
+    rows = []
     for name, device in state.devices.items():
-        kind, at = device.kind, stage_of(state, device, now)
-        words = f"{name} {kind} {state.title(device.cluster) if device.cluster else ''}"
-        if stage in ("", at) and text.lower() in words.lower():
-            reason = "revoked" if device.revoked else device.excuse or device.pause
-            rows.append(DeviceRow(name, kind, at, reason, device.cluster, device.position, device.unsaved))
-    return sorted(rows, key=lambda row: (-row.left, row.name))
+        facts = fleet.devices.get(name) or device_facts(name, device.kind, device.spending.of_round(state.round.number))
+        if (
+            asked.kind in ("", facts.kind)
+            and asked.depot in ("", facts.depot)
+            and asked.standing in ("", facts.standing)
+        ):
+            stage = stage_of(state, device, now)
+            words = f"{name} {facts.kind} {state.title(device.cluster) if device.cluster else ''}"
+            if asked.stage in ("", stage) and asked.text.lower() in words.lower():
+                rows.append(_device_row(name, device, facts, stage))
+    rows.sort(key=lambda row: (-(row.facts.bytes if asked.order == "bytes" else row.left), row.name))
+    return Page.of(rows, first)
+
+
+def _device_row(name: str, device: Device, facts: DeviceFacts, stage: Stage) -> DeviceRow:
+    return DeviceRow(
+        name=name,
+        facts=facts,
+        stage=stage,
+        reason="revoked" if device.revoked else device.excuse or device.pause,
+        cluster=device.cluster,
+        saved=device.position,
+        left=device.unsaved,
+    )

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fleettune.ledger.state import State
 from fleettune.ops.console.figures import Nights, Profile
+from fleettune.ops.console.morning import morning_of
 from fleettune.ops.transcript import lines
 
 
@@ -38,4 +39,5 @@ class Tonight:
             if (seen := device.backlog_report) or not device.revoked
         }
         titles = {name: state.title(name) for name in state.clusters}
-        return partial(Nights, lines.Transcript(self._lines), profiles, titles.__getitem__)
+        mornings = {state.round.number: morning_of(state)}
+        return partial(Nights, lines.Transcript(self._lines), profiles, titles.__getitem__, mornings=mornings)
