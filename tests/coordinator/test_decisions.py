@@ -1,6 +1,7 @@
 """Plans, slots and the round's clock."""
 
 import datetime
+import random
 from collections import Counter
 from unittest.mock import Mock
 
@@ -9,10 +10,11 @@ import pytest
 from fleettune.coordinator.admission import legs
 from fleettune.coordinator.admission.planning import Planner, PlanSize, smallest_plan_bytes
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
-from fleettune.coordinator.admission.scheduler import place
+from fleettune.coordinator.admission.scheduler import Scheduler, place
 from fleettune.coordinator.admission.vacancies import ARRIVAL_S, Vacancies
 from fleettune.coordinator.admission.wait_queue import CAPACITY, WaitingDevice, WaitQueue
 from fleettune.coordinator.fleet_view import first_for_updates
+from fleettune.coordinator.releases.reviews import CALL_S
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
@@ -173,6 +175,23 @@ def test_devices_come_back_as_legs_start_and_an_urgent_one_sooner_within_a_limit
 
     assert [away_s(size) for size in (0.1, 1, 4, 1000)] == [100, 100, 25, 100 / legs.MAX_RETRY_SPEEDUP]
     assert away_s(1, waiting=0) == 0 and away_s(1, elapsed_s=1) < 10
+
+
+def test_a_fleet_that_cannot_finish_does_not_crowd_the_coordinators_as_the_window_ends():
+    for left_s in 600, 60, 1:
+        calls_per_s = 2 * 100_000 / legs.longest_away_s(100_000, 30, 14_000, left_s, 1)
+        assert calls_per_s < 400
+
+
+async def test_a_device_that_may_vote_is_back_in_time_for_a_round_that_is_closed_by_hand(monkeypatch):
+    script = Script("voter", "other")
+    script.state.clusters["c1"].unreviewed["voter"] = 8
+    census = FleetCensus(unfinished=100_000)
+    view = Mock(census=census, ledger=Mock(state=script.state, now=lambda: 300.0))
+    retry_after_s = Scheduler(Mock(), view, WaitQueue()).retry_after_s
+    monkeypatch.setattr(random, "uniform", max)
+    voter, other = (WaitingDevice(name, "c1", PLAN, 0.0, pb.CheckInRequest()) for name in ("voter", "other"))
+    assert retry_after_s(voter) < CALL_S < retry_after_s(other)
 
 
 def test_ten_times_the_devices_call_no_more_often_in_all():

@@ -15,6 +15,8 @@ RESERVE = 0.25
 """The share of an allowance that is kept for lost legs, for rehearsal and for examples that come later."""
 SPARE_LEGS = 2
 LONGEST_AWAY_S = 240.0
+LAST_CALLS_PER_S = 100
+"""As a window ends, no more devices than this come back for a leg that few can get. Voters must get through."""
 MAX_RETRY_SPEEDUP = 8
 MOST_HASTE = 8
 OVERRUN = 1.25
@@ -111,5 +113,6 @@ def longest_away_s(waiting: int, legs_per_s: float, elapsed_s: float, left_s: fl
     One that is `size` times as urgent as is usual returns that much sooner, or the night would end waiting for it.
     """
     patience_s = min(5 + elapsed_s, LONGEST_AWAY_S) * crowding(waiting)
-    spread_s = min(waiting / max(legs_per_s, 1e-9), patience_s, left_s / 4)
+    in_time_s = max(left_s / 4, 2 * waiting / LAST_CALLS_PER_S)
+    spread_s = min(waiting / max(legs_per_s, 1e-9), patience_s, in_time_s)
     return max(spread_s, 0.0) / min(max(size, 1.0), MAX_RETRY_SPEEDUP)

@@ -18,6 +18,7 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds.company import Company, slots_for_rehearsal
 from fleettune.ledger import privacy, replay
 from fleettune.ledger.allowance import LEAST_WEIGHT
+from fleettune.ledger.panel import may_be_asked
 from fleettune.ledger.records import Assignment, Republish
 from fleettune.ledger.rules import BEHIND, Rejected, Verdict
 from fleettune.ledger.state import Leg
@@ -29,6 +30,8 @@ from fleettune.wire import fleet_pb2 as pb
 
 EVERY_S = 0.05
 TICKET_S = 120.0
+VOTERS_AWAY_S = 40.0
+"""A device that may be drawn to vote is back within this, since the round may be closed at any time."""
 
 
 def place(
@@ -95,6 +98,8 @@ class Scheduler:
         mean = sum(census.remaining(state, name) for name in state.centres) / max(census.unfinished, 1)
         legs_per_s, size = self.vacancies.legs_tonight / max(elapsed_s, 1.0), waiting.urgency / max(mean, 1.0)
         away_s = legs.longest_away_s(census.unfinished - len(state.legs), legs_per_s, elapsed_s, left_s, size)
+        if any(may_be_asked(state, waiting.name, cluster) for cluster in state.clusters.values()):
+            away_s = min(away_s, VOTERS_AWAY_S)
         return 1 + random.uniform(0, away_s)
 
     async def _assign(self, waiting: WaitingDevice, server: Member) -> None:
