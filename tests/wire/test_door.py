@@ -3,7 +3,7 @@
 import asyncio
 import ssl
 from collections.abc import AsyncIterator, Coroutine
-from contextlib import ExitStack, asynccontextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from unittest.mock import AsyncMock
 
 import pytest
@@ -11,6 +11,7 @@ import pytest
 from fleettune.store.blobs.calls import PROTOCOL
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.door import Door
 from fleettune.wire.identity import Authority
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Reason, Refused, TryAgain
@@ -147,6 +148,24 @@ async def count_greeted(port: int, callers: int, *knock: str) -> int:
     for _, writer in lines:
         writer.close()
     return sum(not each.exception() and bool(each.result()) for each in answered)
+
+
+async def test_a_door_lets_callers_in_only_as_fast_as_its_server_answers_their_handshakes(port):
+    door, begun = Door(PLACES, handshakes=2), asyncio.Queue[asyncio.StreamWriter]()
+    server = await asyncio.start_unix_server(lambda _, writer: begun.put_nowait(writer), f"\0{door.inside}")
+    with closing(server), closing(door), door.open(f"127.0.0.1:{port}"):
+        callers = [asyncio.create_task(hold(port, client_hello())) for _ in range(4)]
+        first, second = await begun.get(), await begun.get()
+        while door._lobby.queued + len(door._guests) < 4:
+            await asyncio.sleep(0.01)
+        assert door._lobby.queued == 2
+        first.write(b"an answer")
+        third = await begun.get()
+        assert door._lobby.queued == 1
+        second.close()
+        for writer in first, third, await begun.get():
+            writer.close()
+        await asyncio.gather(*callers)
 
 
 async def test_a_peer_port_shakes_hands_with_few_strangers_at_once_and_still_serves_its_peers(authority, port):

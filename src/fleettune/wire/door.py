@@ -63,6 +63,7 @@ class Door:
         knock: str = "",
         diverted_to: Callable[[bytes], tuple[str, int] | None] = lambda hello: None,
         free: Callable[[], int] | None = None,
+        handshakes: float = math.inf,
     ) -> None:
         """A device that `has_business` here keeps its latest connection between calls, however long.
 
@@ -72,6 +73,9 @@ class Door:
         `free` says how many more calls the server would take now. No more than that are given a handshake, which
         costs nearly as much as the call's work: the rest wait in the lobby. If such a server is short of processor
         time too, it leaves most of them to the kernel, so that no number of them can take its time.
+
+        It begins no more than so many `handshakes` that the server has yet to answer. A busy server answers late, so
+        it lets callers in only as fast as it serves them, and those that are in are answered at once.
         """
         self.inside = f"fleettune-{secrets.token_hex(8)}"
         """The abstract name on which the server is to listen."""
@@ -88,6 +92,7 @@ class Door:
         self._on_business: set[str] = set()
         self._free, self._held_back_at, self._late_at, self._looked_at = free, -math.inf, -math.inf, math.inf
         self._yet_to_call: dict[str, Splice] = {}
+        self._handshakes, self._unanswered = handshakes, set[str]()
         self._wasted, self._wasteful_at = 0, -math.inf
         """By how many the fleet's handshakes that led to no call have lately outnumbered those that did."""
         self._reported = self._kept_waiting = self._kept_before = 0
@@ -144,7 +149,7 @@ class Door:
             self._pace(listener, now)
         self._on_business = {*filter(self._has_business, self._latest)}
         self._let_in()
-        if wanted := self._lobby.queued:
+        if (wanted := self._lobby.queued) and not self._has_a_place:
             idle = [each for each in self._guests.values() if not self._has_claim(each, now)]
             for guest in sorted(idle, key=lambda each: each.kept_until)[:wanted]:
                 if guest.splice:
@@ -161,14 +166,19 @@ class Door:
     def _is_short_of_time(self) -> bool:
         return time.monotonic() < self._late_at + _SHORT_OF_TIME_S
 
+    @property
+    def _has_a_place(self) -> bool:
+        return len(self._guests) < self._places + len(self._on_business)
+
     def _would_serve_another(self) -> bool:
+        if len(self._unanswered) >= self._handshakes:
+            return False
         if self._free is None:
             return True
         if (free := self._free()) <= 0:
             self._held_back_at = time.monotonic()
         most = min(free, _FEW_AT_ONCE) if self._is_short_of_time else free
-        unanswered = (each.answered_at == math.inf for each in self._yet_to_call.values())
-        return len(self._yet_to_call) < most and sum(unanswered) < _FEW_AT_ONCE
+        return len(self._yet_to_call) < most and len(self._unanswered) < _FEW_AT_ONCE
 
     def _has_claim(self, guest: Guest, now: float) -> bool:
         if guest.name and self._latest.get(guest.name) is not guest:
@@ -191,7 +201,7 @@ class Door:
             self._lobby.enter(Arrival(outer, host))
 
     def _let_in(self) -> None:
-        while self._lobby.queued and len(self._guests) < self._places + len(self._on_business):
+        while self._lobby.queued and self._has_a_place:
             if not self._would_serve_another():
                 self._kept_waiting = max(self._kept_waiting, self._lobby.knocking)
                 return
@@ -207,10 +217,10 @@ class Door:
                 caller.socket.close()
             else:
                 guests = self._trusted if other else self._guests
-                guests[number] = Guest(
-                    splice := Splice(caller.socket, inner, caller.hello, partial(self._left, number)), has_knocked
-                )
-                self._yet_to_call[number] = splice
+                left, answered = partial(self._left, number), partial(self._answered, number)
+                splice = self._yet_to_call[number] = Splice(caller.socket, inner, caller.hello, left, answered)
+                guests[number] = Guest(splice, has_knocked)
+                self._unanswered.add(number)
 
     def _dial_inside(self, number: str) -> socket.socket:
         inner = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
@@ -222,7 +232,13 @@ class Door:
             raise
         return inner
 
+    def _answered(self, number: str) -> None:
+        self._unanswered.discard(number)
+        if self._free is None:  # a server that paces its callers takes more at its next look
+            self._let_in()
+
     def _left(self, number: str) -> None:
+        self._unanswered.discard(number)
         guest = self._guests.pop(number, None) or self._trusted.pop(number)
         if self._yet_to_call.pop(number, None) and guest.has_knocked and self._lobby.knocking:
             self._wasted += 1

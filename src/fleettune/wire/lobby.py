@@ -11,6 +11,7 @@ import socket
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import lru_cache
 
 ROOM = 1024
 """For those that have yet to say hello, and again for those that have, with the knock and without."""
@@ -94,6 +95,9 @@ class Lobby:
         return self._fleet.queued
 
     def enter(self, caller: Arrival) -> None:
+        """In a flood, its hello has come by the time that it is accepted, and the event loop need never watch it."""
+        if self._hear(caller):
+            return
         if len(self._silent) >= self._room:
             self._stop_hearing(next(iter(self._silent))).socket.close()
         self._silent[caller] = None
@@ -110,22 +114,26 @@ class Lobby:
         self._fleet.send_away(now)
         self._others.send_away(now)
 
-    def _hear(self, caller: Arrival) -> None:
+    def _hear(self, caller: Arrival) -> bool:
+        """Returns whether it has heard enough to queue the caller or to close it."""
         try:
             data = caller.socket.recv(_LONGEST_HELLO)
             caller.hello += data
             if data and not _has_said_hello(caller, self._may_be_proxied):
-                return
+                return False
             address = _address_of(caller.host)
         except BlockingIOError:
-            return
+            return False
         except (OSError, ValueError):
             data = b""
-        self._stop_hearing(caller)
-        if not data:
-            return caller.socket.close()
-        (self._fleet if self._knock in caller.hello else self._others).add(caller, address)
-        self._on_hello()
+        if caller in self._silent:
+            self._stop_hearing(caller)
+        if data:
+            (self._fleet if self._knock in caller.hello else self._others).add(caller, address)
+            self._on_hello()
+        else:
+            caller.socket.close()
+        return True
 
     def _stop_hearing(self, caller: Arrival) -> Arrival:
         del self._silent[caller]
@@ -151,6 +159,7 @@ def _has_said_hello(caller: Arrival, may_be_proxied: bool) -> bool:
     return len(hello) >= _RECORD_HEAD + record
 
 
+@lru_cache(ROOM)
 def _address_of(host: str) -> str:
     """One subscriber has a whole IPv6 network."""
     return _ip(host).packed[:8].hex()

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
@@ -50,6 +51,8 @@ class Limits(NamedTuple):
     idle_s: float
     """The time before a connection with no call is closed."""
     lobby: int = ROOM
+    handshakes: float = math.inf
+    """The most that are begun and not yet answered."""
 
 
 @asynccontextmanager
@@ -103,7 +106,15 @@ async def serving(
         if not calling[device]:
             del calling[device]
 
-    door = Door(limits.connections, has_business, limits.lobby, may_be_proxied, credentials.knock, free=free)
+    door = Door(
+        places=limits.connections,
+        has_business=has_business,
+        lobby=limits.lobby,
+        may_be_proxied=may_be_proxied,
+        knock=credentials.knock,
+        free=free,
+        handshakes=limits.handshakes,
+    )
     async with _started(server, listen, tls, handlers, admit_few, limits, door):
         yield door
 

@@ -12,8 +12,17 @@ _threads = threading.local()
 
 
 class Splice:
-    def __init__(self, outer: socket.socket, inner: socket.socket, first: bytes, ended: Callable[[], None]) -> None:
-        """`first` has been read from `outer` already. It calls `ended` once, when it has closed both."""
+    def __init__(
+        self,
+        outer: socket.socket,
+        inner: socket.socket,
+        first: bytes,
+        ended: Callable[[], None],
+        answered: Callable[[], None] = lambda: None,
+    ) -> None:
+        """`first` has been read from `outer` already. It calls `answered` when the inner end first speaks, and `ended`
+        once, when it has closed both."""
+        self._answered = answered
         self.answered_at = math.inf
         """When the inner end first spoke."""
         self._loop, self._outer, self._inner, self._ended = asyncio.get_running_loop(), outer, inner, ended
@@ -39,6 +48,7 @@ class Splice:
             size = 0
         if source is self._inner and self.answered_at == math.inf:
             self.answered_at = time.monotonic()
+            self._answered()
         if not size:
             self.close()
         elif rest := self._send(sink, self._piece[:size]):
