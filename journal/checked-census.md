@@ -20,7 +20,7 @@ And one asset: devices of one task say much the same of all 40 centres. Small gr
 ## The fact: answers in common
 
 A fingerprint has a 64-value hash of each answer. An answer that is not in a centre points that centre's way only by chance, whatever the model and the text. So a device can test whether a centre is made of answers that it has too (`device/training/sharing.py`).
-The census now has three hearings: the old proposals, the centres of up to 32 groups, and those of the groups that come of that. It then joins groups until the odds between any two are 7 to 1 against (`coordinator/clusters/checking.py`).
+The census now has three hearings: the old proposals, the centres of up to 32 groups, and those of the groups that come of that. It then joins groups, at first until the odds between any two were 7 to 1 against, and [now until they are even](#a-third-try) (`coordinator/clusters/checking.py`).
 
 No new kind of message leaves a device. It sends the same fingerprint each time, and one byte of odds for each centre, as before. It sends those odds three times, not once.
 
@@ -143,3 +143,54 @@ Three more ideas lost:
 - **Founding no task that is within 55 to 1 of a larger one**, so that its devices wait or fit. Cuts fell from 0.48 to 0.22%, but mixing rose from 0.25 to 0.56%.
 
 So the target is still missed under label skew, and when half of the fleet is late. The next thing to try is a higher estimate only for runs whose counts are uneven, and then the trial adapter.
+
+## A third try
+
+The aim was now a fact or a question, and fewer mixed examples before fewer cut ones. So every join of 28 tuning censuses with SmolLM2-135M was printed with its odds, and later those of some twenty with the small model.
+
+- **Wrong joins were guesses.** Eleven of the first twelve had log-odds under 4, and six had under 0. Most were of one to three devices, which then chose their own cluster anyway.
+- **So were many right ones:** of the 426 that no side was certain of, 141 had under 4, and 22 had under 0.
+- **The one join of two whole tasks was made against the evidence.** One side gave it +3.9 and the other −5.8, and −1.9 passed. That mixed 12.9% of the fleet's examples.
+
+### What ships
+
+1. **Two groups are joined only if their devices find that likelier than not.** This moves a bound, from −2 to 0. It is no fact, but it is the only bound at which no join is made against the evidence.
+2. **A check that leaves a doubt waits for the roster.** If any choice between two sides of 100 examples had under 55 to 1, and devices that the round needs have not called, nothing is founded. The census is taken again once they have, or after a tenth of the window. All 28 fresh fleets left such a doubt, so on real labels this amounts to waiting for the roster.
+3. **`status` asks about clusters that were kept apart in doubt**, with the `retire --into` that unites them.
+
+These are % of examples on four seeds that shaped nothing, 9100 to 9103, with seven tasks. The old and the new rule judged the same hearings. *Half* means that half of the fleet comes after that tenth of the window, so those rows show the first change alone.
+A half that comes within it gets the rows for *all*, which is the gain of the second change. That follows from the code and a test, and was not measured apart.
+
+| Skew | Heard | Before: right | mixed | cut | Now: right | waiting | mixed | in the worst fleet | cut | Fleets at 98% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| even | all | 99.8 | 0.11 | 0 | 99.8 | 0.14 | 0.11 | 0.33 | 0 | 4 |
+| | half | 99.8 | 0.12 | 0 | 99.7 | 0.16 | 0.12 | 0.45 | 0 | 4 |
+| even, on the small model | half | 99.7 | 0.17 | 0 | 99.5 | 0.47 | 0.04 | 0.16 | 0 | 4 |
+| depots | all | 99.1 | 0.16 | 0 | 99.2 | 0.70 | 0.13 | 0.38 | 0 | 4 |
+| | half | 97.3 | 0.10 | 1.42 | 97.7 | 1.63 | **0.44** | **1.66** | 0.19 | 3 |
+| Dirichlet(0.1) | all | 93.1 | 0.75 | 5.67 | **92.4** | 1.10 | 0.18 | 0.45 | **6.28** | **0** |
+| | half | 92.8 | 0.57 | 4.26 | **90.4** | 3.09 | 0.17 | 0.45 | **6.35** | **0** |
+
+Mixing fell from 0.28 to 0.17%, and the share that is right from 97.4 to 97.0%. The same number of fleets reach 98%. Neither rule joined two whole tasks on these seeds, so they do not show that the new one never does. The tuning fleet that mixed 12.9% has its join at −1.9, which is now refused.
+
+**The target is still missed under Dirichlet(0.1).** And a depot can still be joined to a like task on odds in favour: one tuning fleet with 66 devices heard mixed 3.0% so.
+
+### What lost
+
+These are a few tuning fleets with half of the devices heard, as right / mixed in %.
+
+| | even, small model | depots, small model | Dirichlet(0.1) | Another |
+| --- | --- | --- | --- | --- |
+| The old rule | 87.1 / 12.9 | 98.8 / 0.0 | 90.0 / 0.0 | 93.8 / 2.9 |
+| Join only at 55 to 1, and found the rest apart | 100.0 / 0.0 | 85.9 / 0.0 | 71.0 / 0.0 | 79.4 / 5.5 |
+| ... and found no piece within 7 to 1 of a larger one, so that it waits | 100.0 / 0.0 | 92.3 / 1.6 | 83.4 / 3.1 | 79.4 / 5.7 |
+| ... or within 55 to 1 | 82.8 / 14.0 | not run | 79.0 / 3.6 | not run |
+
+I had guessed that the devices of a piece that is not founded would wait. Many choose a like task's cluster, so founding less mixes more.
+
+**An exact count of the labels that two groups share** did best, and was refused. It is a41d2acf, "Try counting the labels that a census's groups have in common", on the branch `tried/blinded-label-lists`.
+Each group's largest device blinded 32 of its answers, and every two counted those in common by Diffie-Hellman private set intersection. Of 3,425 pairs from different tasks, none had two in common, and 96% of those from one labelling task did.
+On 24 tuning censuses, by plain set arithmetic, the examples in their task's group rose from 95.9 to 99.5%, and cuts fell from 3.8 to 0.3%. A prototype on eight fresh whole fleets took one from 91.8 to 97.2%, and left seven as they were. It cost a delegate 0.1 s.
+
+But a blinded list has no noise, and a coordinator that plays the other device can test any guess exactly. Promise 5 lets no such thing leave a device. It does show that the limit under Dirichlet(0.1) is what a fingerprint may tell, and not the data.
+The trial adapter is still neither built nor measured.

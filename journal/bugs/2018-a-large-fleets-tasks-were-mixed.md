@@ -7,9 +7,10 @@
 **Cause.** A device's odds take two labelling tasks for one, the census joined groups unless their median was 55 to 1 against, and a device went to the likeliest centre, which need not be the nearest.
 
 **Fix.** [The first census is checked](../checked-census.md) by the answers that its groups share. A device takes the cluster that its distinct answers fit best, and waits if two fit alike.
+[Groups are joined only on odds in favour](../checked-census.md#a-third-try), a check in doubt waits for the devices that have not called, and `status` asks about a doubtful cut.
 
-**Test.** `test_like_labelling_tasks_each_get_one_cluster_on_the_first_night`, and `benchmarks.clusters.discovery` on real text.
+**Test.** `test_like_labelling_tasks_each_get_one_cluster_on_the_first_night` and the others of `tests/coordinator/test_checked_census.py`, and `benchmarks.clusters.discovery` on real text.
 
-**Cost.** Three hearings in place of one, and about 0.3% of examples wait a night.
+**Cost.** Three hearings in place of one, and about 1% of examples wait a night. A fleet with an absent device may wait a tenth of its first window.
 
-**Left.** Depots with hardly a label in common can be cut apart, and two tasks can be joined if half of the fleet is late. [A second try](../checked-census.md#a-second-try) traded the one for the other, and was taken out.
+**Left.** Under Dirichlet(0.1), 6% of examples train in a second cluster of their own task until the operator unites them, and no fleet of eight reached 98%. Over 28 fresh fleets 0.17% were mixed, and 1.7% in the worst, where half of the fleet was late. One tuning fleet mixed 3.0%.

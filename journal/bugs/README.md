@@ -747,7 +747,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1790 | [A lone device is refused by the cluster that it founded](1790-a-lone-device-is-refused-by-the-cluster-that-it-founded.md) | mended |
 | 1801, 1802 | [An outage of the store cut the vote short](1802-a-stores-outage-cut-the-vote-short.md) | mended |
 | 1803, 1940, 1944, 1980 | [A coordinator's restart cut the vote short](1803-a-coordinators-restart-cut-the-vote-short.md) | mended |
-| 1804 | [An outage of the store cut a census short](1804-a-stores-outage-cut-a-census-short.md) | mended in part |
+| 1804 | [An outage of the store cut a census short](1804-a-stores-outage-cut-a-census-short.md) | mended |
 | 1805, 1941, 1943 | [One paused split server of two cut the vote short](1805-a-paused-split-server-cut-the-vote-short.md) | mended |
 | 1820 | [A paused device that was revoked forgot nothing](1820-a-paused-device-that-was-revoked-forgot-nothing.md) | mended |
 | 1821 | [forget --all left the lines of a file that was away](1821-forget-all-left-the-lines-of-a-file-that-was-away.md) | mended |
@@ -766,7 +766,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1847 | [The runbook's cure for a full disk freed too little](1847-the-cure-for-a-full-disk-freed-too-little.md) | mended |
 | 1848 | [Small faults on a full or damaged disk](1848-small-faults-on-a-full-or-damaged-disk.md) | mended |
 | 1849 | [A slow device that falls silent holds its lane for one step](1849-a-silent-slow-device-holds-its-lane.md) | a limit |
-| 1870 | [A stored centre's noise has its own task refused](1870-a-stored-centres-noise-refuses-its-own-task.md) | open |
+| 1870 | [A stored centre's noise has its own task refused](1870-a-stored-centres-noise-refuses-its-own-task.md) | mended |
 | 1890 | [An emulated device paid for an import out of its allowance](1890-an-emulated-device-paid-for-an-import-out-of-its-allowance.md) | mended |
 | 1900 | [Honest repeats fitted the ends of deleted files](1900-honest-repeats-fitted-the-ends-of-deleted-files.md) | mended |
 | 1901 | [A new day under a rotated name is unsure if the file that was read has gone](1901-a-new-day-under-a-rotated-name-is-unsure.md) | mended |
