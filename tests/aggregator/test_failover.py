@@ -64,7 +64,6 @@ async def test_devices_go_back_to_the_last_stored_pass_and_none_is_counted_twice
     monkeypatch.setattr(slot, "UNLISTED_S", 600)
     async with running_servers(tmp_path) as servers:
         servers.recipe = Recipe(cut=2)
-        # With the exact codec, no leg is cut short for the light plan when the machine is busy.
         await asyncio.gather(servers.start_all(codec="exact"), servers.start("aggregator", "standby"))
         await servers.open_round(list(SIZES))
         state, link = servers.ledger.state, HeldLink(servers.link("held"), 2, 6)

@@ -17,7 +17,16 @@ def pace_of(turnarounds_s: list[float]) -> Pace:
 
 
 def has_time_for(own: Pace, device: str) -> bool:
-    return SLACK * own.turnaround_s(device) <= own.patience_s
+    return own.turnaround_s(device) <= max(own.quick_s, own.slow_s())
+
+
+def step_once(own: Pace, devices: list[str], filled_s: float) -> tuple[float, list[str]]:
+    """Each of those devices has a pass waiting. Returns how long the step is held, and whose passes it takes."""
+    taken = [each for each in devices if has_time_for(own, each)]
+    held_s = max([filled_s, *map(own.turnaround_s, taken)]) - filled_s
+    own.note_call(filled_s + held_s, filled_s, held_s, [own.turnaround_s(x) for x in devices if x not in taken])
+    own.note_busy()
+    return held_s, taken
 
 
 @pytest.mark.parametrize("slow", [11, 89])
@@ -42,29 +51,40 @@ def test_a_cluster_of_under_eight_calls_no_device_slow_unless_it_takes_over_twen
 
 
 @pytest.mark.parametrize("turnaround_s", [2.9, 20, 10_000])
-def test_a_small_cluster_waits_for_a_device_that_dawdles_but_never_for_half_a_minute(turnaround_s):
+def test_a_small_cluster_waits_for_a_device_that_dawdles_but_never_over_27_seconds(turnaround_s):
     own = pace_of([turnaround_s, *[1.0] * 6])
-    assert min(turnaround_s, pace.MOST_TURNAROUND_S) < own.patience_s < 30 > own.window_s
+    assert min(turnaround_s, pace.MOST_TURNAROUND_S) < own.patience_s <= 27 > own.window_s
 
 
-def test_every_step_has_time_for_a_slow_device_that_meets_its_deadline():
+@pytest.mark.parametrize("dawdlers", [0, 1])
+def test_a_device_that_dawdles_is_called_slow_and_those_whose_times_only_vary_are_not(dawdlers):
+    dice = random.Random(0)
+    own = pace_of([2.2] * dawdlers + [dice.lognormvariate(0, 0.15) for _ in range(24)])
+    assert [*filter(own.is_slow, own.turnarounds_s)] == ["0"] * dawdlers
+
+
+def test_every_step_has_time_for_a_slow_device_if_its_quick_passes_last_as_long():
     own = pace_of([1.3, *[0.01] * 20])
-    for _ in range(100):
-        assert own.is_slow("0") and has_time_for(own, "0")
-        own.note_call(took_s=1.3, waited_s=1.3)
+    steps = [step_once(own, ["0"], filled_s=1.5) for _ in range(100)]
+    assert own.is_slow("0") and steps[1:] == [(0, ["0"])] * 99
 
 
-@pytest.mark.parametrize("turnaround_s", [3, 10, 20])
-def test_a_very_slow_device_has_its_turns_and_holds_its_cluster_for_a_third_of_the_time_at_most(turnaround_s):
-    own, waits_s = pace_of([turnaround_s, *[0.1] * 20]), []
-    while sum(waits_s) < 1000:
-        waits_s.append(turnaround_s if has_time_for(own, "0") else 0.2)
-        own.note_call(took_s=waits_s[-1], waited_s=waits_s[-1])
-    held_s = waits_s.count(turnaround_s) * turnaround_s
-    assert sum(waits_s) / 4 < held_s < sum(waits_s) / 3
+@pytest.mark.parametrize("turnarounds_s", [[1.3], [3], [19], [0.7, 1.3, 1.4], [0.6, 1.1, 16], [2.5, 10, 19]], ids=str)
+def test_slow_devices_all_have_their_turns_and_hold_their_cluster_for_under_a_tenth_of_its_time(turnarounds_s):
+    own, slow = pace_of([*turnarounds_s, *[0.1] * 20]), [*map(str, range(len(turnarounds_s)))]
+    steps = [step_once(own, slow, filled_s=0.2) for _ in range(10_000)]
+    assert 2000 / 20 < sum(held_s for held_s, _ in steps) < 2000 / 10
+    turns = [sum(device in taken for _, taken in steps) for device in slow]
+    assert turns[0] >= 2000 // (35 * turnarounds_s[0]) and min(turns) >= 2000 // (35 * turnarounds_s[-1])
 
 
-def test_no_time_that_a_cluster_has_earned_buys_a_wait_of_over_half_a_minute():
-    own = pace_of([31 / SLACK, *[0.1] * 20])
-    own.note_call(took_s=10_000, waited_s=0.1)
-    assert own.patience_s == 30 and not has_time_for(own, "0")
+def test_slow_passes_that_are_alike_share_their_waits():
+    own = pace_of([0.9, 1.1, 1.4, *[0.1] * 20])
+    taken = [step_once(own, ["0", "1", "2"], filled_s=0.2)[1] for _ in range(1000)]
+    assert {*map(len, taken[100:])} == {0, 3}
+
+
+def test_no_time_that_a_cluster_has_earned_buys_a_wait_of_over_27_seconds():
+    own = pace_of([28 / SLACK, *[0.1] * 20])
+    own.note_call(took_s=10_000, filled_s=0.1, held_s=0, kept_out_s=[])
+    assert own.patience_s == pytest.approx(27) and not has_time_for(own, "0")

@@ -1,13 +1,21 @@
 """How large a step may be."""
 
+import pytest
+
 from fleettune.aggregator.sizing import Size, share_out, size_of_step
 from fleettune.wire.steps import Callee, LegProgress
 
 
-def test_a_small_cluster_or_one_that_rehearses_has_one_pass_of_each_leg_in_a_step():
+def test_a_small_cluster_has_no_quota_and_one_that_rehearses_has_one_pass_of_each_leg_in_a_step():
     night = {"night_examples": 10**6, "example_tokens": 80}
-    assert size_of_step(legs=64, has_rehearsal=False, **night) == Size()
+    assert size_of_step(legs=64, has_rehearsal=False, **night) == Size(turns=3)
     assert size_of_step(legs=200, has_rehearsal=True, **night) == Size()
+
+
+@pytest.mark.parametrize(("night_examples", "stretch"), [(10**6, 3), (6_250_000, 2.5), (10**8, 1)])
+def test_no_slow_pass_stretches_a_step_beyond_a_million_tokens(night_examples, stretch):
+    size = size_of_step(legs=7000, has_rehearsal=False, night_examples=night_examples, example_tokens=80)
+    assert size.stretch == stretch
 
 
 def test_a_large_clusters_steps_grow_with_the_root_of_its_examples_up_to_a_million_tokens():

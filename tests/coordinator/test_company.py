@@ -513,7 +513,7 @@ def test_a_slow_device_holds_back_no_new_work_and_rehearsal_lasts_for_it():
     assert rehearsal_pass_examples(1000, load, 16) == 1
 
 
-@pytest.mark.parametrize(("trained", "examples"), [(0, 4), (5000, 8), (9000, 12)])
+@pytest.mark.parametrize(("trained", "examples"), [(0, 4), (5000, 8), (9000, 16)])
 def test_a_slow_devices_pass_makes_up_only_for_the_steps_that_it_has_missed(trained, examples):
     assert slow_pass_examples(4, 400, Load(10_000, 25, trained=trained), 16) == pytest.approx(examples)
 

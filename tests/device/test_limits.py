@@ -18,7 +18,7 @@ from fleettune.ops.status.stages import stage_of
 from fleettune.split.slot import Slot
 from fleettune.wire import calls, identity
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.refusals import Misconfigured, Reason
+from fleettune.wire.refusals import Misconfigured, Reason, Refused
 from tests.support.limited import CAP, limited
 from tests.support.nights import history, night
 from tests.support.servers import running_servers, sums
@@ -114,11 +114,12 @@ async def test_what_the_process_already_holds_is_not_offered_for_training(tmp_pa
 async def test_a_leg_that_its_server_cuts_short_hands_in_the_steps_that_it_took(tmp_path, monkeypatch):
     check_forward = Slot.check_forward
 
-    def slow_after_two_steps(slot, *arguments):
-        slot._has_proved_slow = slot.steps >= 2
+    def cut_after_two_steps(slot, *arguments):
+        if slot.steps >= 2:
+            raise Refused(Reason.OVER_TICKET, "this server is stopping, so the leg may only close")
         return check_forward(slot, *arguments)
 
-    monkeypatch.setattr(Slot, "check_forward", slow_after_two_steps)
+    monkeypatch.setattr(Slot, "check_forward", cut_after_two_steps)
     async with running_servers(tmp_path) as servers:
         await servers.start_all()
         await servers.open_round(["a"])

@@ -3,8 +3,6 @@
 import asyncio
 from threading import Event
 
-import pytest
-
 from fleettune.aggregator.cadence import Cadence
 from fleettune.split.slot import Slot
 from fleettune.wire import calls
@@ -38,8 +36,8 @@ async def test_a_restart_loses_no_leg_whose_only_step_went_with_its_aggregator(t
         assert servers.ledger.state.devices["a"].position == 40 and not history(servers, "a", "abandoned")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1302: a closing leg cannot take its steps again")
 async def test_a_restart_loses_no_leg_that_is_closing_with_nothing_stored(tmp_path, monkeypatch):
+    """Bug 1302."""
     is_closing, all_stored = Event(), Slot.all_stored
     monkeypatch.setattr(Slot, "all_stored", lambda slot: is_closing.set() or all_stored(slot))
     async with running_servers(tmp_path) as servers:
@@ -53,6 +51,5 @@ async def test_a_restart_loses_no_leg_that_is_closing_with_nothing_stored(tmp_pa
             await servers.tasks["aggregator"]
         await servers.start("aggregator", "aggregator")
         await training
-        if servers.ledger.state.devices["a"].position != 8:
-            pytest.fail("its examples are not saved in the next leg")
+        assert servers.ledger.state.devices["a"].position == 8
     assert not history(servers, "a", "abandoned")

@@ -9,6 +9,7 @@ from fleettune.model.server_half import Pass
 from fleettune.split.intake import Intake
 from fleettune.split.slot import Exchange, Slot
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.deadlines import SLOW_DEADLINE_S
 from fleettune.wire.steps import Callee, LegProgress
 from tests.support.orders import a_step
 
@@ -67,7 +68,7 @@ async def test_a_leg_in_haste_goes_before_one_that_has_waited_a_little_longer():
 
 
 async def test_a_device_that_is_new_to_a_server_is_as_slow_as_its_owner_says_but_is_never_kept_out_for_that():
-    step = a_step(quick_s=QUICK_S, patience_s=SLOW_S / 2)
+    step = a_step(quick_s=QUICK_S, slow_s=SLOW_S / 2)
     for said_s, is_slow in (0, False), (SLOW_S, False), (SLOW_S / 10, True):
         slot = Slot(pb.Ticket())
         slot.hear(step, LegProgress(1, 0, 0, said_s), lambda _: None)
@@ -75,10 +76,19 @@ async def test_a_device_that_is_new_to_a_server_is_as_slow_as_its_owner_says_but
 
 
 async def test_a_pass_that_is_too_slow_for_a_step_waits_for_a_more_patient_one():
-    slow = leg(100)
-    impatient = opened([slow], patience_s=139)
+    (slow := leg(100)).turnarounds_s.append(100)
+    impatient = opened([slow], slow_s=99)
     assert (taken(impatient), impatient.kept_out) == ([], {slow})
-    assert taken(opened([slow], patience_s=140, number=2)) == [slow]
+    assert taken(opened([slow], slow_s=100, number=2)) == [slow]
+
+
+async def test_a_device_that_was_late_twice_is_tried_with_the_slow_ones_and_after_three_times_no_more():
+    stalled = leg(0.1)
+    stalled.turnarounds_s.extend([100, 100])
+    assert stalled.expected_s(a_step(quick_s=0.3, slow_s=2)) == SLOW_DEADLINE_S
+    assert not stalled.may_be_in_time(a_step(quick_s=0.3, slow_s=1))
+    stalled.turnarounds_s.append(100)
+    assert not stalled.may_be_in_time(a_step(quick_s=0.3, slow_s=2))
 
 
 async def test_a_slow_pass_that_comes_after_the_opening_is_taken_only_if_it_makes_the_step_no_longer():
@@ -100,13 +110,18 @@ async def test_a_step_does_not_wait_for_a_slow_leg_to_send_its_pass():
 async def test_a_quick_leg_has_several_turns_only_while_a_slow_pass_is_out():
     alone = opened([quick := leg(QUICK_S)], turns=3)
     assert [go_round(alone) for _ in range(2)] == [[quick], []]
-    beside = opened([quick := leg(QUICK_S), slow := leg(SLOW_S)], turns=3)
+    beside = opened([quick := leg(QUICK_S), slow := leg(SLOW_S)], turns=3, fill_s=SLOW_S)
     assert [go_round(beside) for _ in range(4)] == [[slow, quick], [quick], [quick], []]
     assert not beside.wants_further_passes
 
 
+async def test_a_step_goes_beyond_its_quota_only_while_a_slow_pass_is_out():
+    assert len(taken(opened([leg(QUICK_S) for _ in range(9)], quota=2, stretch=3))) == 2
+    assert len(taken(opened([leg(QUICK_S) for _ in range(9)], quota=2, stretch=3, fill_s=SLOW_S))) == 6
+
+
 async def test_a_leg_whose_pass_has_failed_gets_no_further_turn():
-    intake = opened([leg(QUICK_S), leg(SLOW_S)], turns=3)
+    intake = opened([leg(QUICK_S), leg(SLOW_S)], turns=3, fill_s=SLOW_S)
     assert go_round(intake, is_counted=False) and not go_round(intake)
 
 

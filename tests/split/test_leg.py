@@ -201,13 +201,14 @@ async def test_an_old_step_that_a_paused_worker_passes_on_sends_no_device_back(b
 
 
 async def test_a_device_that_was_once_slower_than_any_step_waits_still_gets_a_step(bench: Bench, monkeypatch):
+    monkeypatch.setattr(slot.Slot, "_likely_s", lambda *_: [1e6])
     monkeypatch.setattr(slot.Slot, "turnaround_s", 1e6)
     owner, leg = bench.owner(), await bench.opened("dozed")
     passing = asyncio.create_task(bench.step("dozed", forward(leg)))
-    while not (impatient := await owner.step([leg], quick_s=1, patience_s=MOST_PATIENCE_S - 1)).turnarounds_s:
+    while not (impatient := await owner.step([leg], quick_s=1, slow_s=MOST_PATIENCE_S - 1)).turnarounds_s:
         await asyncio.sleep(0.01)
     assert not impatient.passes
-    assert (await owner.step([leg], quick_s=1, patience_s=MOST_PATIENCE_S)).passes and (await passing).gradient
+    assert (await owner.step([leg], quick_s=1, slow_s=MOST_PATIENCE_S)).passes and (await passing).gradient
 
 
 async def test_an_earlier_owner_gets_nothing_and_a_later_one_ends_its_open_step(bench: Bench):

@@ -14,6 +14,7 @@ from fleettune.split.slot import SILENT_S, UNLISTED_S, Exchange, Slot
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused
 from tests.support.light import CONFIG
+from tests.support.orders import a_step
 from tests.support.slot_pool import pool_of
 
 
@@ -40,11 +41,29 @@ def test_a_full_server_waits_while_a_wide_models_tensors_cross_a_slow_link(monke
         assert len(pool.slots) == kept
 
 
-async def test_a_slow_device_on_the_full_plan_may_take_one_step_and_then_only_close():
-    _, (slot,) = pool_of(1, 600, is_slow=True)
-    slot.count_step(Exchange(slot.check_forward(pb.ForwardRequest(stamp=slot.stamp, lengths=[9], answers=[2]), 192)))
-    with pytest.raises(Refused, match="light plan"):
-        slot.check_forward(pb.ForwardRequest(stamp=slot.stamp, lengths=[9], answers=[2]), 192)
+async def test_a_slow_leg_makes_up_for_the_steps_that_kept_it_out_and_for_no_more():
+    def take_pass(examples: int) -> None:
+        request = pb.ForwardRequest(stamp=slot.stamp, lengths=[9] * examples, answers=[2] * examples)
+        slot.count_step(Exchange(slot.check_forward(request, 192)))
+
+    slot = Slot(pb.Ticket(batch=2, pass_examples=2, max_examples=80, max_positions=768), largest_pass=8)
+    with pytest.raises(Refused, match="more examples"):
+        take_pass(3)
+    for weights in 0, 1, 1, 2, 3, 4:
+        slot.note_kept_out(a_step(weights=weights))
+    extras = []
+    for _ in range(3):
+        extras.append(slot.extra_examples)
+        take_pass(2 + slot.extra_examples)
+    assert extras == [6, 4, 0]
+    with pytest.raises(Refused, match="more examples"):
+        take_pass(9)
+
+
+async def test_a_private_legs_passes_never_grow():
+    slot = Slot(pb.Ticket(batch=1, is_private=True), largest_pass=8)
+    slot.note_kept_out(a_step())
+    assert not slot.extra_examples
 
 
 def test_a_server_wants_legs_only_while_it_is_idle_has_room_and_keeps_up():

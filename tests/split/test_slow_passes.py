@@ -56,7 +56,7 @@ async def test_a_quick_leg_has_its_turns_while_a_slow_pass_is_out_and_the_sum_eq
     slow_half.gradient = held_back
     slowly = asyncio.create_task(asyncio.to_thread(slow.step, slow_half, Batch.of(passes[0])))
     await bench.servers.until(lambda: senders)
-    step = asyncio.create_task(owner.step([quick, slow], **TERMS))
+    step = asyncio.create_task(owner.step([quick, slow], **TERMS, fill_s=400))
     try:
         async with asyncio.timeout(60):
             await is_predicted.wait()

@@ -188,6 +188,7 @@ class Holders:
                     self._last_heard[holder] = [server, *(x for _, x in servers[holder] if not failed_at(x))]
                     unreached = [each.worker for each in below if each.name in outcome.unreached]
                     self._workers.note_calls(holder, reached=outcome.done, unreached=unreached, began=began)
+                    self._workers.note_slow(outcome.slow_links)
                     return outcome
                 if holder not in {each.worker for each in self._workers.roster.alive()}:
                     break

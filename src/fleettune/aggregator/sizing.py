@@ -14,7 +14,8 @@ from fleettune.wire.steps import Callee
 ROOTS = 2.0
 """The quota, in roots of the night's examples. Larger steps keep engines busier, and fewer steps learn less."""
 MOST_TOKENS = 1_000_000
-MOST_TURNS = 4
+MOST_TURNS = 3
+"""A step that waits for a slow pass may grow to so many usual ones. More would cost loss, and fewer the slow turns."""
 
 
 class Size(NamedTuple):
@@ -22,14 +23,19 @@ class Size(NamedTuple):
     """The examples at which the step closes."""
     turns: int = 1
     """The most passes of one leg."""
+    stretch: float = 1.0
+    """While a slow pass is out, the step may take so many times its quota."""
 
 
 def size_of_step(legs: int, has_rehearsal: bool, night_examples: float, example_tokens: float) -> Size:
     """Beside rehearsal each leg has one pass, since latecomers are to get a fixed share of a step."""
-    if legs <= PASSES_A_STEP or has_rehearsal:
+    if has_rehearsal:
         return Size()
-    quota = min(ROOTS * math.sqrt(night_examples), MOST_TOKENS / example_tokens)
-    return Size(quota=max(int(quota), PASSES_A_STEP), turns=MOST_TURNS)
+    if legs <= PASSES_A_STEP:
+        return Size(turns=MOST_TURNS)
+    most_examples = MOST_TOKENS / example_tokens
+    quota = max(int(min(ROOTS * math.sqrt(night_examples), most_examples)), PASSES_A_STEP)
+    return Size(quota=quota, turns=MOST_TURNS, stretch=min(max(most_examples / quota, 1.0), MOST_TURNS))
 
 
 def share_out(quota: int, callees: list[Callee]) -> None:

@@ -18,7 +18,7 @@ import numpy as np
 from fleettune.aggregator import quorum
 from fleettune.aggregator.holders import Collected, Holders, ReplicaLost, Start
 from fleettune.aggregator.legs import Legs, SteppingLeg
-from fleettune.aggregator.pace import LONGEST_HOLD_S, SLOW_TIMES, Pace
+from fleettune.aggregator.pace import LONGEST_HOLD_S, SLOW_TIMES, Pace, filled_s
 from fleettune.aggregator.passes import OpenStep, TakenPass, Unstored
 from fleettune.aggregator.sizing import Size, share_out, size_of_step
 from fleettune.aggregator.workers import Workers
@@ -65,7 +65,7 @@ class Stepper:
         """Held by whoever moves or reads the weights."""
         self._stepped = asyncio.Event()
         self._to_tell: asyncio.Queue[Container[int]] = asyncio.Queue()
-        self._example_tokens = 1.0
+        self._example_tokens, self._answered_at = 1.0, time.monotonic()
         self._lacking: set[int] = set()
         """The workers that lacked the weights at the last call, by their own word. Heartbeats may name others."""
 
@@ -202,8 +202,8 @@ class Stepper:
         total = await self._call(step, callees if self.holders.probes else [])
         self.holders.doubt(workers.difference(total.done))
         self._lacking = set(total.lacking)
+        self._note_times(step, legs, total)
         await self._take_in(step, legs, total)
-        self.pace.note_call(time.monotonic() - started, total.waited_s)
         return self._open.legs != in_step
 
     def _size(self) -> Size:
@@ -217,6 +217,7 @@ class Stepper:
 
     def _next_order(self, size: Size) -> Step:
         heading, pace = self.holders.heading(size.turns), self.pace
+        slow_s = pace.slow_s(is_opening=not self._open.passes)
         if not self._open.passes:
             self._open.sum = heading["number"]
         return Step(
@@ -225,11 +226,14 @@ class Stepper:
             window_s=pace.window_s,
             patience_s=pace.patience_s,
             quick_s=pace.quick_s,
+            slow_s=slow_s,
+            fill_s=pace.fill_s(slow_s) if size.turns > 1 else 0.0,
             turns=size.turns,
+            stretch=size.stretch,
         )
 
     def _admit_new_legs(self) -> None:
-        if any(self.pace.fits_every_step(each.device) for each in self.legs.admit_new() if not each.is_rehearsal):
+        if not all(each.is_rehearsal or self.pace.is_slow(each.device) for each in self.legs.admit_new()):
             self.pace.note_busy()
 
     async def _call(self, step: Step, callees: list[Callee]) -> Outcome:
@@ -245,14 +249,19 @@ class Stepper:
         finally:
             call.cancel()
 
+    def _note_times(self, step: Step, legs: dict[int, SteppingLeg], total: Outcome) -> None:
+        took_s = time.monotonic() - self._answered_at
+        self._answered_at += took_s
+        served = {counted.leg for counted in total.passes}
+        kept_out_s = [s for number, s in total.turnarounds_s.items() if not (step.admits(s) or number in served)]
+        self.pace.note_turnarounds({legs[number].assignment.device: s for number, s in total.turnarounds_s.items()})
+        busy_s, has_opened = filled_s(total.passes), step.sum == step.number
+        self.pace.note_call(took_s, busy_s if has_opened else None, max(total.waited_s - busy_s, 0.0), kept_out_s)
+
     async def _take_in(self, step: Step, legs: dict[int, SteppingLeg], total: Outcome) -> None:
         for number in {*total.absent} - {counted.leg for counted in total.passes}:
             if legs[number].counted:  # so it has ended, and costs no more steps anything while its update waits
                 self.legs.stepping.pop(number, None)
-        turnarounds_s = {legs[number].assignment.device: s for number, s in total.turnarounds_s.items()}
-        served = {legs[counted.leg].assignment.device for counted in total.passes}
-        self.pace.note_turnarounds(turnarounds_s)
-        self.pace.note_kept_out({device for device, s in turnarounds_s.items() if not step.admits(s)} - served)
         for counted in total.passes:
             taken = TakenPass(legs[counted.leg], counted, turn=step.number + counted.turn)
             taken.leg.counted += 1
@@ -288,7 +297,7 @@ class Stepper:
                 except BaseException:  # it may have been taken in part, so no snapshot may follow
                     self.is_lost = True
                     raise
-        if quorum.is_mixed([each for each in step.assignments if self.pace.fits_every_step(each.device)]):
+        if quorum.is_mixed([each for each in step.assignments if not self.pace.is_slow(each.device)]):
             self.pace.note_busy()
         self._example_tokens = step.example_tokens or self._example_tokens
         self._open = OpenStep()

@@ -19,6 +19,8 @@ log = logging.getLogger(__name__)
 
 SHUNNED_S = 60.0
 """For so long after a split server, a holder or a link has failed, others are preferred."""
+SLOW_LINK_S = 600.0
+"""A link that was too slow is done without for so long. Only real work can try it again, which holds up a step."""
 LEAST_FAILURES = 3
 """The first may be that of a server in between, which the next call goes round."""
 
@@ -63,6 +65,7 @@ class Workers:
         self.left_out: set[int] = set()
         """The workers that get no work, so that no step needs a broken link."""
         self._failing: dict[Link, _Failing] = {}
+        self._slow_until: dict[Link, float] = {}
         self._lost_at: dict[int, float] = {}
 
     def unanswering(self) -> list[Member]:
@@ -71,7 +74,9 @@ class Workers:
         return [each for each in self.roster.alive() if each.name in failed or each.worker in self.left_out]
 
     def broken_links(self) -> list[Link]:
-        return sorted(link for link, failing in self._failing.items() if failing.is_broken)
+        """Those that keep failing, and those that are too slow."""
+        self._slow_until = {link: until for link, until in self._slow_until.items() if time.monotonic() < until}
+        return sorted({*self._slow_until, *(link for link, failing in self._failing.items() if failing.is_broken)})
 
     def failed_holders(self) -> list[int]:
         """Those that have lately lost a replica."""
@@ -92,6 +97,9 @@ class Workers:
 
     def note_lost(self, holder: int) -> None:
         self._lost_at[holder] = time.monotonic()
+
+    def note_slow(self, links: Iterable[Link]) -> None:
+        self._slow_until |= dict.fromkeys(links, time.monotonic() + SLOW_LINK_S)
 
     def note_calls(self, holder: int, reached: Collection[int], unreached: Collection[int], began: float) -> None:
         """What came of an order that the holder was then given to pass on to other workers."""
@@ -128,7 +136,7 @@ class Workers:
             cores[each.worker] += each.cores
         before, self.left_out = self.left_out, to_leave_out(links, cores)
         for worker in self.left_out - before:
-            log.warning("%s's worker gets no work, since its link to another is broken", able[worker].name)
+            log.warning("%s's worker gets no work, since its link to another is broken or too slow", able[worker].name)
         await asyncio.gather(*(self._try_link(able[x], able[y]) for x, y in own if x in able and y in able))
 
     async def _try_link(self, holder: Member, other: Member) -> None:

@@ -55,11 +55,13 @@ def all_epochs(examples: Sequence[Tokens], ticket: pb.Ticket, fitter: PassFitter
     The first epoch ends with the ticket's passes, and later ones have only the examples that it reached.
     """
     size, reached = ticket.pass_examples or ticket.batch, 0
-    for batch in islice(in_batches(examples, size, ticket.max_positions, fitter.most_answers), ticket.passes or None):
+
+    def in_passes(own: Sequence[Tokens]) -> Iterator[Batch]:
+        return in_batches(own, size, ticket.max_positions, fitter.most_answers, lambda: fitter.extra_examples)
+
+    for batch in islice(in_passes(examples), ticket.passes or None):
         reached += batch.layout.examples
         yield batch
     for _ in range(1, ticket.epochs):
-        for batch in in_batches(
-            random.sample(examples[:reached], reached), size, ticket.max_positions, fitter.most_answers
-        ):
+        for batch in in_passes(random.sample(examples[:reached], reached)):
             yield replace(batch, is_repeat=True)

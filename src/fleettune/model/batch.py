@@ -162,11 +162,16 @@ def _branches_of(example: Tokens) -> Sequence[Branch]:
 
 
 def in_batches(
-    examples: Iterable[Tokens], size: float, max_positions: int, most_answers: Callable[[], float] = lambda: math.inf
+    examples: Iterable[Tokens],
+    size: float,
+    max_positions: int,
+    most_answers: Callable[[], float] = lambda: math.inf,
+    extra_examples: Callable[[], int] = lambda: 0,
 ) -> Iterator[Batch]:
     """The examples in their order, in batches of at most so many positions. `size` is rounded up and down in turn.
 
     `most_answers` is asked as each batch is begun. It limits the answer positions of a batch of several examples.
+    So is `extra_examples`, which adds to its size.
     """
     batch: list[Tokens] = []
     positions, due, answers_left = 0, size, most_answers()
@@ -176,7 +181,7 @@ def in_batches(
         is_full = len(batch) >= due - 0.5 or own_answers > answers_left
         if (batch and is_full) or positions + own_positions > max_positions:
             yield Batch.as_tree(batch)
-            due = size + min(due - len(batch), 0.5)
+            due = size + extra_examples() + min(due - len(batch), 0.5)
             batch, positions, answers_left = [], 0, most_answers()
         batch.append(example)
         positions += own_positions

@@ -27,8 +27,9 @@ class Intake:
         """How many passes it has taken of each leg."""
         self.kept_out: set[Slot] = set()
         """The legs that are too slow for this step."""
-        self.slow_due_at = 0.0
-        """When the slow passes that are out should be back, here or at the worker's other split servers."""
+        self.fills_until = self._opened_at + step.fill_s
+        self._slow_due_at = self.fills_until
+        """When the slow passes should be back: those that the owner expects anywhere, and those that it has taken."""
         self._slow: deque[Slot] = deque()
         self._first: deque[Slot] = deque()
         self._further: deque[Slot] = deque()
@@ -58,9 +59,10 @@ class Intake:
                 self._unfinished.discard(slot)
         elif not slot.may_be_in_time(self._step):
             self.kept_out.add(slot)
+            slot.note_kept_out(self._step)
         elif not self._step.is_slow(turnaround_s):
             self._first.append(slot)
-        elif not self.turns or self._is_back_in_time(slot):
+        elif not self.turns or time.monotonic() + turnaround_s < self._slow_due_at:
             self._slow.append(slot)
 
     def note_end(self, slot: Slot, is_counted: bool) -> None:
@@ -88,14 +90,14 @@ class Intake:
 
     @property
     def wants_further_passes(self) -> bool:
-        return bool(self._unfinished) and not self._is_full
+        return bool(self._unfinished) and self._may_fill
 
     def first_passes_until(self, now: float) -> float:
         """Returns until when first passes that have yet to come are waited for. That is soon if they are few."""
         awaited = self._awaited
         while awaited and next(iter(awaited.values())) <= now:
             awaited.popitem(last=False)
-        if self._is_full or not awaited:
+        if self._has_taken(1) or not awaited:
             return -math.inf
         if len(awaited) * FEW_ONE_IN <= len(awaited) + len(self.turns):
             self._closes_at = min(self._closes_at, now + LAST_CALL_SHARE * self._step.window_s)
@@ -107,31 +109,34 @@ class Intake:
             if slot.waiting and slot.waiting.arrived_at < self._opened_at:
                 slot.waiting.was_left_behind = True
 
+    def _has_taken(self, quotas: float) -> bool:
+        """Slow passes count for half of a quota at most, so that they never keep quick ones out."""
+        return self._quick_examples + min(self._slow_examples, self._quota / 2) >= quotas * self._quota
+
     @property
-    def _is_full(self) -> bool:
-        """Slow passes count for half of the quota at most, so that they never keep quick ones out."""
-        return self._quick_examples + min(self._slow_examples, self._quota / 2) >= self._quota
+    def _may_fill(self) -> bool:
+        return time.monotonic() < self.fills_until and not self._has_taken(self._step.stretch)
 
     def _next_queue(self) -> deque[Slot] | None:
         if self._slow and self._slow_examples < self._quota:
             return self._slow
-        if self._is_full:
-            return None
-        if self._first:
+        if self._first and not self._has_taken(1):
             return self._first
-        if self._further and time.monotonic() < self.slow_due_at:
-            return self._further
-        return None
+        if not self._may_fill:
+            return None
+        if self._first and self._is_back_in_time(self._first[0]):
+            return self._first
+        return self._further or None
 
     def _is_back_in_time(self, slot: Slot) -> bool:
-        return time.monotonic() + slot.turnaround_s < self.slow_due_at
+        return time.monotonic() + slot.turnaround_s < self.fills_until
 
     def _note_taken(self, slot: Slot, exchange: Exchange, is_slow: bool) -> None:
         self.turns[slot] += 1
         exchange.is_slow = is_slow
         if is_slow:
             self._slow_examples += exchange.work.layout.examples
-            self.slow_due_at = max(self.slow_due_at, time.monotonic() + slot.turnaround_s)
+            self._slow_due_at = max(self._slow_due_at, time.monotonic() + slot.turnaround_s)
         else:
             self._quick_examples += exchange.work.layout.examples
         if is_slow or self.turns[slot] >= self._step.turns:

@@ -1,6 +1,7 @@
 """Carries out an owner's orders with the machine's worker, and passes them on to the split servers below this one."""
 
 import asyncio
+import time
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -24,6 +25,11 @@ class Orders:
         """For each cluster: the replica and the number of its latest step, and this server's part in it."""
 
     async def obey(self, order: AnyOrder) -> Outcome:
+        began = time.monotonic()
+        outcome = await self._carry_out(order)
+        return replace(outcome, took_s=time.monotonic() - began)
+
+    async def _carry_out(self, order: AnyOrder) -> Outcome:
         """An earlier replica of the cluster gets nothing, so two halves of a parted deployment never share a leg."""
         if order.replica < self._latest_replicas.get(order.cluster, 0):
             return Outcome()
@@ -33,7 +39,8 @@ class Orders:
                 below = await self._tree.gather(order, others)
                 own = await self._tell_worker(order, below)
                 total = combined([own, *below])
-                return replace(own, done=total.done if own.done else [], unreached=total.unreached)
+                done = total.done if own.done else []
+                return replace(own, done=done, unreached=total.unreached, slow_links=total.slow_links)
             case Share() if not order.layers:
                 own = await self._tell_worker(order)
                 below = await self._tree.gather(replace(order, layers=own.layers), others if own.done else [])

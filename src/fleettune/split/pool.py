@@ -15,7 +15,6 @@ from fleettune.split.slot import Slot
 from fleettune.split.uploads import Uploads
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import SLOWEST_BYTES_PER_S
-from fleettune.wire.deadlines import DEADLINE_S, SLOW_EXTRA_S
 from fleettune.wire.refusals import Crowded, Reason, Refused
 
 log = logging.getLogger(__name__)
@@ -70,6 +69,7 @@ class SlotPool:
         self.ended: dict[str, EndedLeg] = {}
         self.working_bytes = 0
         """The bytes of the passes that steps have taken."""
+        self._batch = recipe.batch
         self._largest_bytes = encoded_size((max_positions, config.width), Codec.INT8)
         """The activations of the largest pass."""
         self._crossing_s = self._largest_bytes / SLOWEST_BYTES_PER_S
@@ -121,9 +121,7 @@ class SlotPool:
         if len(self.slots) >= self.capacity:
             raise Crowded("every slot is taken")
         turnarounds_s = ended.turnarounds_s if ended and ended.codec == ticket.codec else ()
-        if ticket.is_slow and not turnarounds_s:
-            turnarounds_s = (DEADLINE_S + SLOW_EXTRA_S,)
-        slot = Slot(ticket, bool(ended and ended.has_idled), turnarounds_s)
+        slot = Slot(ticket, bool(ended and ended.has_idled), turnarounds_s, self._batch)
         self.slots[ticket.device] = self.by_leg[ticket.leg] = slot
         largest = KEPT_TENSORS * self._largest_bytes
         self._charges[slot] = Charge(held=largest, latest=largest)

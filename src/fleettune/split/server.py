@@ -170,7 +170,7 @@ class SplitServer:
             yield
 
     def has_business(self, device: str) -> bool:
-        return device in self.pool.slots
+        return device in self.pool.slots or self.evaluator.is_measuring(device)
 
     async def open(self, device: str, request: pb.OpenRequest) -> pb.OpenReply:
         ticket = self._context.seal.verify(request.ticket, pb.Ticket, device)
@@ -313,12 +313,15 @@ class SplitServer:
             receipt=receipt,
             turnaround_s=exchange.turnaround_s,
             deadline_s=deadlines.deadline_s(self.worker.status.forward_s),
+            extra_examples=slot.extra_examples,
         )
 
     async def _close(self, slot: Slot) -> pb.CloseReply:
         if slot.receipt.steps < slot.steps:
             await ask_for_version(self._context.store.bus, slot.ticket.leg, slot.steps)
         if not slot.steps or not (await slot.all_stored()).steps:
+            if slot.steps and slot.begin_again():  # its steps went with their replica
+                return pb.CloseReply(stamp=slot.stamp)
             self.pool.release(slot, Reason.LEG_VOID)
             raise Refused(Reason.LEG_VOID, "none of this leg's steps is in a version")
         receipt = self._context.seal.sign(slot.receipt)

@@ -17,6 +17,7 @@ from fleettune.model.codec import Codec
 from fleettune.model.server_half import Pass
 from fleettune.split.worker.trays import OnArrival
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.deadlines import SLOW_DEADLINE_S
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.steps import CountedPass, LegProgress, Step
 from fleettune.wire.tensors import check_stamp, trains_own_layers
@@ -32,8 +33,8 @@ FIRST_PASS_S = 4.0
 MOST_TRIES = 16
 """The most times in a row that steps take a leg's pass and get no gradient for it. A real device gives up sooner."""
 RETIME_S = 60.0
-"""A pass that steps have kept out for so long is tried all the same, since only a pass can show that a link has
-recovered. The wait doubles with each try after the second."""
+"""A pass that steps have kept out for so long is tried as if it were quick, since only a pass can show that a link
+has recovered. The wait doubles with each try after the second."""
 _IS_OVER = "the round has closed or the leg has no company, so it may only close"
 
 
@@ -65,8 +66,14 @@ class Exchange:
 
 
 class Slot:
-    def __init__(self, ticket: pb.Ticket, has_idled: bool = False, turnarounds_s: Iterable[float] = ()) -> None:
+    def __init__(
+        self, ticket: pb.Ticket, has_idled: bool = False, turnarounds_s: Iterable[float] = (), largest_pass: int = 0
+    ) -> None:
+        """A pass that makes up for missed steps may have up to `largest_pass` examples."""
         self.ticket = ticket
+        self._most_extra = 0 if ticket.is_private else max(largest_pass - ticket.batch, 0)
+        self._missed: set[tuple[int, int]] = set()
+        """The replica and the weights of each step that had no time for its pass."""
         self.has_idled = has_idled
         """Whether its device has lately had a leg here that took no step."""
         self.begun = self.is_closing = False
@@ -85,9 +92,13 @@ class Slot:
         self._receipts = [pb.Receipt(leg=ticket.leg, device=ticket.device)]
         """A receipt for each number of steps so far."""
         self.turnarounds_s = deque(turnarounds_s, maxlen=8)
+        self._is_timed = bool(self.turnarounds_s)
+        """Until it is, its one turnaround is hearsay."""
+        if ticket.is_slow and not self._is_timed:
+            self.turnarounds_s.append(SLOW_DEADLINE_S)
         self._in_flight: Exchange | None = None
         self._quick_s = math.inf
-        self._was_late = self._has_proved_slow = self._is_over = False
+        self._was_late = self._is_over = False
         self._request: Message | None = None
         self._reply: asyncio.Task[Any] | None = None
 
@@ -117,11 +128,33 @@ class Slot:
         """By the measure of the latest step to name it."""
         return self.turnaround_s > self._quick_s
 
+    def _likely_s(self, step: Step) -> list[float]:
+        """Its usual turnaround and its last. One that has only just missed the slow deadline may meet it again."""
+        recent = [*self.turnarounds_s][-3:]
+        likely_s = [self.turnaround_s, *recent[-1:]]
+        if len(recent) < 2 or min(recent) <= SLOW_DEADLINE_S:
+            likely_s.append(max(SLOW_DEADLINE_S, step.patience_for(0.0)))
+        return likely_s
+
+    def expected_s(self, step: Step) -> float:
+        """The turnaround for which that step is to allow. 0 if it has time for none that is likely."""
+        return next(filter(step.admits, self._likely_s(step)), 0.0)
+
     def may_be_in_time(self, step: Step) -> bool:
         """Whether the step is to take its waiting pass, as far as its turnarounds go."""
-        if any(map(step.admits, (self.turnaround_s, *[*self.turnarounds_s][-1:]))):
+        if any(map(step.admits, self._likely_s(step))):
             return True
         return time.monotonic() - self.moved_at > RETIME_S * 2 ** max(self._tries - 2, 0)
+
+    def note_kept_out(self, step: Step) -> None:
+        self._missed.add((step.replica, step.weights))
+
+    @property
+    def extra_examples(self) -> int:
+        """What its next pass may add to a usual one, to make up for the steps that had no time for it."""
+        done, usual = self._receipts[-1], self.ticket.pass_examples or self.ticket.batch
+        behind = usual * (self.steps + len(self._missed)) - done.examples - done.repeats
+        return max(int(min(behind, usual * len(self._missed), self._most_extra)), 0)
 
     @property
     def receipt(self) -> pb.Receipt:
@@ -157,15 +190,14 @@ class Slot:
             raise Refused(Reason.OVER_TICKET, _IS_OVER)
         if self._in_flight and not self._was_late:
             raise Refused(Reason.STALE_STAMP, f"step {self.steps} has gone forward with other activations")
-        if self.steps and self._has_proved_slow and ticket.codec == Codec.INT8:
-            raise Refused(Reason.OVER_TICKET, "this device has proved slow: it may close, and ask for the light plan")
         if self._tries >= MOST_TRIES:
             raise Refused(Reason.OVER_TICKET, "too many steps have had no gradient from this leg: it may only close")
         done = self._receipts[-1]
         repeats_left = (ticket.epochs - 1) * done.examples - done.repeats
         left = repeats_left if request.is_repeat else ticket.max_examples - done.examples
         layout = Layout(tuple(request.lengths), tuple(request.answers), tuple(request.shared), tuple(request.branches))
-        if layout.examples > min(ticket.batch, left) or len(layout.lengths) > MOST_SEQUENCES * ticket.batch:
+        batch = ticket.batch + min(ticket.batch * len(self._missed), self._most_extra)
+        if layout.examples > min(batch, left) or len(layout.lengths) > MOST_SEQUENCES * batch:
             raise Refused(Reason.OVER_TICKET, "more examples than the ticket allows")
         if not request.lengths or len(request.lengths) != len(request.answers):
             raise Refused(Reason.MALFORMED, "a batch needs one length and one answer length for each example")
@@ -190,7 +222,7 @@ class Slot:
         if exchange.predicted_at:
             exchange.turnaround_s = time.monotonic() - exchange.predicted_at
             self.turnarounds_s.append(exchange.turnaround_s)
-            exchange.predicted_at = None
+            exchange.predicted_at, self._is_timed = None, True
 
     async def predict(self, work: Pass, is_repeat: bool = False) -> pb.ForwardReply:
         self.waiting = Exchange(work, is_repeat)  # not a local, which a refusal's traceback would keep in a cycle
@@ -209,16 +241,25 @@ class Slot:
                 break
         return self.receipt
 
+    def begin_again(self) -> bool:
+        """Sends a closing leg back to its first step, unless no step will take its passes any more."""
+        if self._is_over or self.is_unlisted(time.monotonic()):
+            return False
+        del self._receipts[1:]
+        self.is_closing, self._in_flight = False, None
+        return True
+
     def hear(self, step: Step, progress: LegProgress, tell_step: Callable[["Slot"], None]) -> bool:
         """A step has named this leg. False if it or a later one has already: an order can come twice, or late.
 
-        A device that is new here is taken to be as slow as it was elsewhere, unless that would keep it out.
+        A device that is new here is taken to be as slow as it was elsewhere, unless that would keep it out for long.
         """
         if self._is_over or (step.replica, step.number) <= self._latest_step:
             return False
         self._latest_step = step.replica, step.number
-        if progress.turnaround_s and not self.turnarounds_s and step.admits(progress.turnaround_s):
-            self.turnarounds_s.append(progress.turnaround_s)
+        if (said_s := progress.turnaround_s) and not self._is_timed:
+            self.turnarounds_s.clear()
+            self.turnarounds_s.append(said_s if step.admits(said_s) else min(said_s, SLOW_DEADLINE_S))
         self._progress, self._tell_step, self._quick_s = progress, tell_step, step.quick_s
         self._listed_until, self.looks_unlisted = time.monotonic() + UNLISTED_S, 0
         self._listed.set()
@@ -279,7 +320,6 @@ class Slot:
         else:
             counted = CountedPass(leg, layout.examples, layout.tokens, layout.answer_positions)
         counted.turn = turn
-        self._has_proved_slow = self.is_slow
         receipt = pb.Receipt()
         receipt.CopyFrom(self._receipts[-1])
         receipt.steps += 1

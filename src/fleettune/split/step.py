@@ -25,8 +25,6 @@ from fleettune.wire.refusals import Reason, Refused
 from fleettune.wire.steps import LEAST_PATIENCE_S, CountedPass, PassKey, Step
 from fleettune.wire.tensors import refusal_of
 
-ASK_EVERY_S = 0.1
-"""How often a step that is open only for slow passes asks the worker whether they are still out."""
 PRODUCTS_AHEAD = 2
 """For each of its cores: one that is being computed, and one for the next engine that is free."""
 
@@ -61,8 +59,9 @@ class ServerStep:
         """The longest turnaround among the slow passes that it has taken."""
         self.passes: list[CountedPass] = []
         """Those whose gradients the worker has summed."""
+        self._began_at = time.monotonic()
         self.waited_s = 0.0
-        """The longest that it has waited for a gradient."""
+        """How long after its beginning its last wait for a gradient ended."""
 
     @property
     def turnarounds_s(self) -> dict[int, float]:
@@ -76,7 +75,7 @@ class ServerStep:
                 await self._take_first_passes(trips)
                 with suppress(EngineLost):
                     await self._excuse_the_rest()
-                    await self._take_further_passes(trips)
+                await self._take_further_passes(trips)
                 self._intake.close()
         finally:
             self._hold(-self._held_bytes)
@@ -118,15 +117,9 @@ class ServerStep:
 
     async def _take_further_passes(self, trips: asyncio.TaskGroup) -> None:
         """Keeps quick legs at work for as long as the step has to wait for slow ones."""
-        intake = self._intake
-        while intake.wants_further_passes:
-            intake.slow_due_at = await self._worker.call(Head.slow_due_at, self._sum)
-            if intake.slow_due_at <= time.monotonic():
-                return
-            until = min(intake.slow_due_at, time.monotonic() + ASK_EVERY_S)
-            while time.monotonic() < until:
-                self._take_passes(trips)
-                await self._wait_until(until)
+        while self._intake.wants_further_passes:
+            self._take_passes(trips)
+            await self._wait_until(self._intake.fills_until)
 
     async def _wait_until(self, until: float) -> None:
         """Returns sooner if a leg stirs, or a pass moves on."""
@@ -148,7 +141,7 @@ class ServerStep:
             self._taken[slot] = exchange
             self._positions_going_forward += positions
             if exchange.is_slow:
-                self._slowest_s = max(self._slowest_s, slot.turnaround_s)
+                self._slowest_s = max(self._slowest_s, slot.expected_s(self._step))
             self._hold(size := footprint.pass_bytes(self._context.base.config, positions))
             key = slot.ticket.leg, self._step.number + self._intake.turns[slot] - 1
             trips.create_task(self._take_through(slot, exchange, key, size))
@@ -173,7 +166,7 @@ class ServerStep:
     async def _forward(self, slot: Slot, exchange: Exchange, key: PassKey, lease: Lease) -> bool:
         step, work, positions = self._step, pack(exchange.work, lease.tray), exchange.work.layout.positions
         exchange.patience_s = self._patience_s(slot, exchange)
-        terms = Terms(positions, exchange.patience_s, slot.turnaround_s if exchange.is_slow else 0.0)
+        terms = Terms(positions, exchange.patience_s, exchange.is_slow)
         try:
             prediction = await self._worker.call(Head.forward, self._sum, key, work, terms, step.callees[0].expected)
         finally:
@@ -198,9 +191,8 @@ class ServerStep:
 
     async def _backward(self, slot: Slot, exchange: Exchange, key: PassKey, lease: Lease) -> bool:
         """Returns whether the pass has joined the sum."""
-        began = time.monotonic()
         await asyncio.wait([exchange.gradient], timeout=exchange.patience_s)
-        self.waited_s = max(self.waited_s, time.monotonic() - began)
+        self.waited_s = after_s = time.monotonic() - self._began_at
         if not exchange.gradient.done():
             exchange.gradient.set_result(None)
         await self._products[exchange.product].note_answer()
@@ -212,7 +204,9 @@ class ServerStep:
         if isinstance(result, BadTensor):
             exchange.result.set_result(refusal_of(result))
             return False
-        self.passes.append(slot.count_step(exchange, turn=key[1] - self._step.number))
+        counted = slot.count_step(exchange, turn=key[1] - self._step.number)
+        counted.quick_after_s = 0.0 if self._step.is_slow(exchange.turnaround_s) else after_s
+        self.passes.append(counted)
         exchange.result.set_result(unpack(result))
         return True
 

@@ -139,8 +139,14 @@ class Step(Order, kw_only=True):
     """The longest that it waits for any gradient."""
     quick_s: float = math.inf
     """A leg with a longer turnaround is slow."""
+    slow_s: float = math.inf
+    """A slow leg with a longer turnaround waits for a later step."""
     turns: int = 1
     """The most passes of one leg. The order has so many numbers, from its own on."""
+    fill_s: float = 0.0
+    """How long its slow passes will be out. Quick legs may have further turns for that long."""
+    stretch: float = 1.0
+    """Meanwhile a callee may take so many times its quota."""
     is_roll_call: bool = False
     """It asks for no work. It only says that these legs go on, while a step is long in ending here or elsewhere."""
     is_last: bool = False
@@ -150,14 +156,14 @@ class Step(Order, kw_only=True):
         return turnaround_s > self.quick_s
 
     def admits(self, turnaround_s: float) -> bool:
-        """Whether it can wait long enough for a leg with that turnaround."""
-        return not self.is_slow(turnaround_s) or min(SLACK * turnaround_s, MOST_PATIENCE_S) <= self.patience_s
+        """Whether it has time for a leg with that turnaround."""
+        return min(turnaround_s, MOST_PATIENCE_S) <= max(self.quick_s, self.slow_s)
 
     def patience_for(self, turnaround_s: float) -> float:
         """How long it waits for the gradient of a leg with that turnaround."""
         if self.is_slow(turnaround_s):
             return min(max(SLACK * turnaround_s, LEAST_PATIENCE_S), self.patience_s)
-        return min(SLACK * self.quick_s, self.patience_s)
+        return min(3 * self.quick_s, self.patience_s)
 
 
 AnyOrder = Step | Found | Share | Collect | Apply | Read
@@ -174,6 +180,8 @@ class CountedPass(Struct, array_like=True, gc=False):
     """The boot of the worker whose sum it has joined."""
     turn: int = 0
     """How many passes of its leg the `Step` had taken before it."""
+    quick_after_s: float = 0.0
+    """How long after the order its gradient came. 0 if its turnaround was slow."""
 
 
 class Outcome(Struct, omit_defaults=True):
@@ -183,6 +191,10 @@ class Outcome(Struct, omit_defaults=True):
     """The worker of each one that carried it out."""
     unreached: list[str] = []
     """Those that were called, and did not answer."""
+    slow_links: list[tuple[int, int]] = []
+    """Each worker that passed the order on over a link which is too slow for it, with the worker that it called."""
+    took_s: float = 0.0
+    """The callee's own time over the order. The rest of the call's was the link's."""
     lacking: list[int] = []
     """The workers that lack the weights or the sum that it names."""
     passes: list[CountedPass] = []
@@ -191,7 +203,7 @@ class Outcome(Struct, omit_defaults=True):
     turnarounds_s: dict[int, float] = {}
     """Each leg's recent time from a prediction to its gradient."""
     waited_s: float = 0.0
-    """The longest that one of them waited for a gradient."""
+    """How long after the order one of them ended its last wait for any gradient."""
     summed: list[PassKey] = []
     """Of a `Collect`: each pass that is in the sum, as often as it is."""
     has_gradient: bool = False
@@ -212,6 +224,7 @@ def combined(outcomes: list[Outcome]) -> Outcome:
     for each in outcomes:
         total.done += each.done
         total.unreached += each.unreached
+        total.slow_links += each.slow_links
         total.lacking += each.lacking
         total.passes += each.passes
         total.absent += each.absent

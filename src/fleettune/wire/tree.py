@@ -33,6 +33,8 @@ PIECE_BYTES = 256 << 10
 HUNG_S = 3600.0
 """A last resort, far beyond any step's length: a worker whose computing has stopped leaves the step by itself."""
 CUT_OFF_S = 5.0
+LONGEST_CROSSING_S, LEAST_BYTES_PER_S = 10.0, 2e6
+"""A link between two workers is too slow if a sum or the weights take longer to cross it, at a lower rate."""
 IDLE_S = 30.0
 DIRECT_S = 300.0
 MAX_STRANGERS = 128
@@ -64,6 +66,23 @@ def branches(workers: list[Callee]) -> list[list[Callee]]:
 
 def _pieces(data: bytes) -> Iterator[bytes]:
     return (data[start : start + PIECE_BYTES] for start in range(0, len(data), PIECE_BYTES))
+
+
+async def _timed(call: Awaitable[bytes]) -> tuple[bytes, float]:
+    """Returns a call's reply and its time. That is counted in beats, so a stall of the caller's own adds only one."""
+    loop, beats = asyncio.get_running_loop(), 0
+    timer: asyncio.TimerHandle
+
+    def beat() -> None:
+        nonlocal beats, timer
+        beats += 1
+        timer = loop.call_later(BEAT_S, beat)
+
+    timer = loop.call_later(BEAT_S, beat)
+    try:
+        return await call, beats * BEAT_S
+    finally:
+        timer.cancel()
 
 
 @dataclass(eq=False)
@@ -137,7 +156,8 @@ class Tree:
         callee, request = callees[0], msgspec.msgpack.encode(replace(order, callees=callees))
         connection = self._connection_to(callee.address)
         try:
-            outcome = msgspec.msgpack.decode(await connection.call(request, HUNG_S), type=Outcome)
+            reply, waited_s = await _timed(connection.call(request, HUNG_S))
+            outcome = msgspec.msgpack.decode(reply, type=Outcome)
         except _NO_ANSWER as error:
             log.debug("order %d of %s goes on without %s: %s", order.number, order.cluster, callee.name, error)
             if isinstance(error, TimeoutError) and self._connections.get(callee.address) is connection:
@@ -149,6 +169,9 @@ class Tree:
         self.failed_at.pop(callee.name, None)
         self.failed_at |= dict.fromkeys(outcome.unreached, time.monotonic())
         self._direct_until |= dict.fromkeys(outcome.unreached, time.monotonic() + DIRECT_S)
+        allowed_s = max(LONGEST_CROSSING_S, (len(request) + len(reply)) / LEAST_BYTES_PER_S)
+        if order.callees and callee.worker and waited_s - outcome.took_s > allowed_s:
+            outcome.slow_links.append((order.callees[0].worker, callee.worker))
         return outcome
 
     async def probe(self, name: str, address: str, *onward: Callee) -> Outcome | None:

@@ -73,12 +73,12 @@ def pass_examples(own: int, left: int, load: Load, batch: int) -> float:
 
 
 def slow_pass_examples(usual: float, left: int, load: Load, batch: int) -> float:
-    """A slow device makes up for the steps that it has missed, with passes of up to `SLOW_STEPS` usual ones.
+    """A slow device makes up for the steps that it has missed in earlier legs.
 
     It never gets ahead of its cluster, whose later steps would unteach what only it knows.
     """
     passes_left = max(_passes_of_new_work(load) * (1 - load.trained / max(load.examples, 1)), 1)
-    return min(max(left / passes_left, usual), SLOW_STEPS * usual, batch, left)
+    return min(max(left / passes_left, usual), batch, left)
 
 
 def closing_pass_examples(left: int, stored: int, load: Load, batch: int) -> float:

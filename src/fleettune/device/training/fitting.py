@@ -33,6 +33,8 @@ class PassFitter:
     def __init__(self) -> None:
         self.width = SMALL_GRADIENT
         """The model's. Until it is set, any pass may be cut down to one example."""
+        self.extra_examples = 0
+        """What the server lets the leg's next pass add to a usual one, to make up for steps that had no time for it."""
         self._recent = deque[Turnaround](maxlen=REMEMBERED_PASSES)
         self._quickest_s = math.inf
         self._deadline_s = DEADLINE_S

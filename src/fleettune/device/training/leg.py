@@ -67,6 +67,8 @@ class Leg:
         """Gradients that came after their replica's step had closed."""
         self.failure: Refused | TryAgain | None = None
         """Why it ended early."""
+        self._taken: list[Batch] = []
+        """The batches that it has drawn, since the replica may lose their steps."""
         self._losses: dict[int, float] = {}
         self._receipt: pb.Sealed | None = None
         self._counted, self._stepped_at = 0, 0.0
@@ -104,7 +106,8 @@ class Leg:
             keep_freed_memory()
         try:
             self._train(half := self.open(), batches, before_try)
-            self.close()
+            while not self.close():
+                self._train(half, iter(()), before_try)
         except (Refused, TryAgain) as failure:
             self.failure = failure.with_traceback(None)
         if self.ticket.is_rehearsal:
@@ -149,9 +152,17 @@ class Leg:
         self._until_in_time(attempt)
         self.step_s.append(time.monotonic() - started)
 
-    def close(self) -> None:
-        """The server answers once the leg's steps are in a published version."""
-        self._keep_receipt(self._call(calls.CLOSE, pb.CloseRequest(stamp=self._stamp)).receipt)
+    def close(self) -> bool:
+        """The server answers once the leg's steps are in a published version.
+
+        Returns False, with `steps` set back, if the replica has lost them all and they are to be taken again.
+        """
+        reply = self._call(calls.CLOSE, pb.CloseRequest(stamp=self._stamp))
+        if reply.HasField("stamp"):
+            self.steps = 0
+            return False
+        self._keep_receipt(reply.receipt)
+        return True
 
     def update(self, half: DeviceHalf) -> pb.HandInRequest:
         """Of the steps that its receipt counts. The others will be trained again."""
@@ -163,7 +174,7 @@ class Leg:
         return pb.HandInRequest(receipt=self._receipt, factors=factors, loss=fmean(self._losses.values()))
 
     def _train(self, half: DeviceHalf, batches: Iterator[Batch], before_try: BeforeTry) -> None:
-        taken: list[Batch] = []
+        taken = self._taken
         while not self.steps or time.monotonic() + fmean(self.step_s) < self._ends_at:
             if self.steps == len(taken):
                 if (batch := next(batches, None)) is None:
@@ -176,7 +187,7 @@ class Leg:
             except Refused as refusal:
                 if refusal.reason != Reason.OVER_TICKET or not self.steps:
                     raise
-                break  # the server is stopping, or a lighter plan would suit this device
+                break  # the server is stopping, or the round has closed
 
     def _until_in_time(self, attempt: Callable[[], None]) -> None:
         """Takes a pass again whenever its gradient has come late."""
@@ -218,6 +229,7 @@ class Leg:
 
     def _count_pass(self, batch: Batch, backward: pb.BackwardReply) -> None:
         self._fitter.note(batch.layout, backward.turnaround_s, backward.deadline_s)
+        self._fitter.extra_examples = backward.extra_examples
         if backward.HasField("receipt"):
             self._keep_receipt(backward.receipt)
         self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))

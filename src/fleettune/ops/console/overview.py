@@ -155,8 +155,10 @@ def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
 def _troubles_of_steps(aggregators: list[Member], servers: list[Member]) -> list[str]:
     names, troubles = {each.worker: each.name for each in reversed(servers)}, []
     links = (link for each in aggregators for link in each.broken_links if names.keys() >= {*link})
-    if broken := sorted({f"{names[holder]} cannot reach {names[other]}" for holder, other in links}):
-        troubles.append(f"Steps go on without one end of each broken link between workers: {_first_few(broken)}.")
+    if broken := sorted({f"{names[holder]} cannot reach {names[other]} in time" for holder, other in links}):
+        troubles.append(
+            f"Steps go on without one end of each broken or very slow link between workers: {_first_few(broken)}."
+        )
     if unused := sorted({name for each in aggregators for name in each.unanswering}):
         troubles.append(f"Steps do not reach {_first_few(unused)}, so devices are sent elsewhere: check the network.")
     if failed := sorted({names[holder] for each in aggregators for holder in each.failed_holders if holder in names}):

@@ -129,10 +129,6 @@ class Head:
     def forward(self, into: SumKey, key: PassKey, work: Parcel, terms: Terms, expected: int) -> ForwardReply:
         return own.forward(Trip(key, work, *terms), expected) if (own := self._sum(into)) else no_reply()
 
-    async def slow_due_at(self, into: SumKey) -> float:
-        """Returns when that sum's slow passes should be back, by the machine's monotonic clock. 0 if none is out."""
-        return own.slow_due_at if (own := self._sum(into)) else 0.0
-
     async def excuse(self, into: SumKey, step: int, legs: int, expected: int) -> None:
         """So many of a step's legs will send no pass, so the others need not wait for them."""
         if own := self._sum(into):

@@ -90,17 +90,9 @@ class OpenSum:
         self._trips: dict[PassKey, Trip] = {}
         self._sums: dict[Process, EngineSum] = {}
         self._counted_off: dict[int, int] = defaultdict(int)
-        self._slow: list[Trip] = []
         self._slow_queue = Queue(is_slow=True, opened_at=time.monotonic(), begin=self._begin_product)
         self._quick_queue = Queue(is_slow=False, opened_at=time.monotonic(), begin=self._begin_product)
         """A product waits for all its gradients, so slow passes have products of their own."""
-
-    @property
-    def slow_due_at(self) -> float:
-        """When the slow passes that are out should be back. 0 if none is."""
-        now = time.monotonic()
-        self._slow = [trip for trip in self._slow if not trip.gradient.done()]
-        return max(((trip.predicted_at or now) + trip.slow_s for trip in self._slow), default=0.0)
 
     def forward(self, trip: Trip, expected: int) -> ForwardReply:
         """The prediction, or None if the pass must wait for another step."""
@@ -108,9 +100,7 @@ class OpenSum:
             return no_reply()
         self._admitted.add(trip.key)
         self._trips[trip.key] = trip
-        if trip.slow_s:
-            self._slow.append(trip)
-        self.dealer.add(self._slow_queue if trip.slow_s else self._quick_queue, trip)
+        self.dealer.add(self._slow_queue if trip.is_slow else self._quick_queue, trip)
         self.count_off(trip.key[1], 1, expected)
         return trip.prediction
 
@@ -176,7 +166,6 @@ class OpenSum:
             _, replies = await forward
             self.engines.forward_s += (process.took_s - self.engines.forward_s) / 8
             for trip, reply in zip(group, replies, strict=True):
-                trip.predicted_at = time.monotonic()
                 if not trip.prediction.done():
                     trip.prediction.set_result(reply if isinstance(reply, BadTensor) else (number, reply))
                 if isinstance(reply, BadTensor):

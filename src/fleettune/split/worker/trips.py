@@ -25,8 +25,7 @@ class Terms(NamedTuple):
 
     positions: int
     patience_s: float
-    slow_s: float
-    """A slow pass's expected turnaround. It is 0 for a quick one."""
+    is_slow: bool
 
 
 @dataclass(eq=False)
@@ -35,8 +34,7 @@ class Trip:
     work: Parcel
     positions: int
     patience_s: float
-    slow_s: float = 0.0
-    predicted_at: float | None = None
+    is_slow: bool = False
     prediction: ForwardReply = field(default_factory=asyncio.Future)
     gradient: asyncio.Future[Parcel | None] = field(default_factory=asyncio.Future)
     weight: float = 0.0
