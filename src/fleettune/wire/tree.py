@@ -172,7 +172,7 @@ class Tree:
         allowed_s = max(LONGEST_CROSSING_S, (len(request) + len(reply)) / LEAST_BYTES_PER_S)
         if order.callees and callee.worker and waited_s - outcome.took_s > allowed_s:
             outcome.slow_links.append((order.callees[0].worker, callee.worker))
-        return outcome
+        return replace(outcome, took_s=0.0)  # so that an order which is repeated has the same outcome
 
     async def probe(self, name: str, address: str, *onward: Callee) -> Outcome | None:
         """A roll call of no legs, which it passes on. One that answers is taken out of `failed_at`."""
