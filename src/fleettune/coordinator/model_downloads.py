@@ -63,9 +63,7 @@ class ModelDownloads:
         await self._check_enrolled(device)
         part = self._parts[request.part] if request.part < len(self._parts) else None
         if request.gguf_sha256:
-            part = self._gguf
-            if not part or part.sha256 != request.gguf_sha256:
-                return pb.FetchReply()
+            part = self._gguf if self._gguf and self._gguf.sha256 == request.gguf_sha256 else None
         if not part or request.offset >= part.size:
             raise Refused(Reason.MALFORMED, "the model has no such piece")
         if self._waiting >= MAX_WAITING:

@@ -7,7 +7,7 @@ from pathlib import Path
 from fleettune.device.download import alone_in, append_piece, sha256_of
 from fleettune.device.servers import Servers
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.refusals import TryAgain
+from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
@@ -48,9 +48,18 @@ class BaseGguf:
                     return self._put_in_place()
             if not may_go_on(reply.round):
                 return
+            reply = self._piece_at(offset)
+
+    def _piece_at(self, offset: int) -> pb.FetchReply:
+        try:
             reply = self._servers.fetch(pb.FetchRequest(gguf_sha256=self._hello.gguf_sha256, offset=offset))
-            if not reply.data:
-                raise TryAgain("a coordinator has another GGUF file of the base model, or none")
+        except Refused as refusal:
+            if refusal.reason != Reason.MALFORMED:
+                raise
+            raise TryAgain("a coordinator has another GGUF file of the base model, or none") from None
+        if not reply.data:
+            raise TryAgain("a coordinator's GGUF file of the base model is cut short")
+        return reply
 
     def _put_in_place(self) -> None:
         if not self._place.exists():

@@ -226,7 +226,7 @@ class FetchRequest(_message.Message):
     part: _builtins.int
     offset: _builtins.int
     gguf_sha256: _builtins.bytes
-    """asks for that GGUF file, and not for a part. A coordinator without it sends no data"""
+    """asks for that GGUF file, and not for a part. A coordinator without it refuses"""
     def __init__(
         self,
         *,
