@@ -1,4 +1,4 @@
-# A declared task keeps its answers
+# A cluster's known answers
 
 ## The problem
 
@@ -6,6 +6,55 @@ With six of seven public tasks declared, most of the seventh's examples passed f
 A sketch of twenty examples cannot tell a bank's intents from an assistant's, and no threshold on it served: waiting at 7 to 1 still left 39%.
 
 But the operator's file has the answers themselves. Among banking77, CLINC150, HWU64, SNIPS and NLU++ hotels, only three of 335 labels are in two tasks. So the ledger keeps their hashes, and devices test their own answers exactly.
+
+[The first design](#the-first-design) estimated how complete a file was, and had only noised centres for a cluster that was found. Beside one that a small fleet found, or an earlier release made, it had nothing.
+
+## The design that ships
+
+There are two exact facts: the operator's file, and what a device has itself trained in a cluster. Labelling work needs two answers in common with those, or to have no others. With `--labels` the operator says that the file is whole, and most of a run's answers must be in it.
+
+These went: the estimate of a file's coverage, the third of it that a run needed, the 0.9 from which a file counted as complete, and the 40 bytes of a label. What is left is "most", "two" and the half by which shares of copied answers may differ.
+The test against a cluster's groups, with its thresholds, is left for the rest of the cluster's first night, when no device has a record yet, and for `coordinator.any_labels`.
+
+These choices were made by argument, and only the whole was measured.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| How many answers in common with a file that may lack some? | Two. One shared label may be chance, and let 9 to 25% through by set arithmetic | Most of the run's: twenty examples of 150 labels would train nothing, and the manual of 0.3.0 asks for twenty |
+| What goes into a device's record? | Answers that a fact tied to the cluster, away from the run's ends | All that it trains: a dozen examples that went astray would let all the rest of their task follow |
+| A device after an upgrade | The converter notes the clusters that it trained in, and its first work there begins its record | A step for the operator. The cost is a device that changes to a like task on just that night |
+| A new or wiped device | It waits, and `status` asks once for each cluster | Trusting the ledger's last cluster: a disk is often wiped to give the device another job |
+| A cluster that is declared later | Its devices' records lapse | Keeping them: two tasks that shared it could never be parted |
+| A fleet with no operator, or with no like tasks | A setting of its own, `coordinator.any_labels` | Reading it into `discover_tasks = true`: `upgrade` writes that, so upgraded fleets would have kept the bug |
+| Corrections to a new label | They train if the device has trained that label there, or names their task | Taking the corrected answer as a tie: another task's work that is served by this adapter is all corrections too |
+
+By `benchmarks.clusters.declared` with SmolLM2-135M-Instruct, from seed 50, which was not used before. The figures are % of the five labelling tasks' examples.
+
+| Beside tasks that were | Before: waits | misplaced | leaks | Now: waits | misplaced | leaks |
+| --- | --- | --- | --- | --- | --- | --- |
+| Declared from 20 examples | 2.07 | 0.01 | 3.90 | 2.62 | 0.02 | 1.11 |
+| Declared from 100 | 1.48 | 0.00 | 0.34 | 0.40 | 0.00 | 0.24 |
+| Declared from 100 and one of each label, with `--labels` | | | | 1.41 | 0.00 | 0.08 |
+| Found by a checked census | 0.28 | 0.00 | 7.93 | 3.94 | 0.00 | 0.57 |
+
+Each declared row has ten draws of 96 devices, and the last row five fleets, so a few devices move a figure. Small and upgraded fleets have tests on made-up labels, and were not measured on real text.
+
+With `--found`, 60 devices of seven tasks have a first night, and the second is counted. Its row "before" is today's code with `--any-labels`. More of the founders' own work waits, probably because one night's record can lack the next night's labels.
+
+**What no fact stops.** A short run of a task with many labels repeats none, and is then just like short free text. So are a few examples, which vote. Both can train in a cluster that is not known to have labels. `--free-text` is the same gap by the operator's word: with it on the three tasks of free text, 0.9% of an undeclared labelling task trained there, for 0.08% without.
+Sketches alone still part tasks of free text. Undeclared WebQuestions leaked 0.2 to 9.8%, as before, and the first censuses of those small fleets often joined it with XQuAD.
+
+**What it costs.** Long answers that repeat now count as labels. The benchmark draws DialogSum's summaries again under other prompts, and 4% of them waited beside a file of 100, where none did. `--free-text` cures that.
+
+**What failed.**
+
+- Keeping the hashes of answers that quote their prompts. The default workload's summaries repeat in a sorted file, and waited.
+- Letting the sketches overrule the labels. Six of twenty devices with banking77's intents by Dirichlet(0.1) waited, though the file had their labels. Now a run that has mostly a cluster's known answers is no stray.
+- Letting the prompts still object to such a run. The odds gave c1 to prompts with 64 more words, and a depot's prompts lie up to 0.09 from its task's, where other tasks begin at 0.1. So a second task with the same labels [needs the operator's word](../docs/clusters.md#what-needs-your-word).
+
+# The first design
+
+It was replaced in 92a94b51.
 
 ## The options
 

@@ -37,7 +37,7 @@ def play(data: Path, folder: Path, size: int, has_all_labels: bool, skew: str, s
     files = {name: task.heldout(dice, size) for name, task in tasks.items()}
     words = dict.fromkeys(tasks)
     if has_all_labels:
-        words = {name: name in LABELLING for name in tasks}
+        words |= dict.fromkeys(LABELLING, True)
         for name in LABELLING:
             files[name] += {pair[1]: pair for pair in tasks[name].heldout(dice, EVERY_LABEL)}.values()
     declared = {

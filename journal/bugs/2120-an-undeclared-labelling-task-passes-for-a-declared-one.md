@@ -6,8 +6,9 @@
 
 **Cause.** A device's odds allow for a depot with labels of its own, so other labels of the same length are no clear sign of another task. Only a first census tests for answers in common.
 
-**Fix.** [A declared task keeps the hashes of its answers](../declared-answers.md), and a run that lacks them waits for `status` to ask. A large fleet's clusters test later work against their founders' groups.
+**Fix.** Labelling work needs [answers that its cluster is known to have](../declared-answers.md), from the operator's file or from the device's own record. Otherwise it waits, and `status` asks.
+A first fix had only the file, and estimated how complete it was.
 
-**Test.** `test_an_undeclared_labelling_task_waits_beside_like_ones_until_it_is_declared`, and `benchmarks.clusters.declared` on real text.
+**Test.** `tests/device/test_answer_sets.py` and `test_answer_record.py`, and `benchmarks.clusters.declared` on real text.
 
-**Left.** Up to 2% of such examples still pass beside declared tasks, and 3 to 7% beside found ones. Most pass beside a cluster that a small fleet found, or an earlier release made.
+**Limit.** A short run whose labels hardly repeat passes for free text. [The journal](../declared-answers.md#the-design-that-ships) has the figures.

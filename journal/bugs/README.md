@@ -804,7 +804,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2019 | [Three late devices were each refused for want of the others](2019-a-refusal-for-want-of-company-was-final.md) | mended |
 | 2100 | [A wiped voter with nothing left to train never said that it had no vote](2100-a-wiped-voter-never-said-that-it-had-no-vote.md) | mended |
 | 2101 | [Wrong labels on a task that was hardly learnt were released](2101-wrong-labels-on-a-hardly-learnt-task-were-released.md) | mended |
-| 2120 | [An undeclared labelling task passes for a declared one](2120-an-undeclared-labelling-task-passes-for-a-declared-one.md) | mended in part |
+| 2120 | [An undeclared labelling task passes for a declared one](2120-an-undeclared-labelling-task-passes-for-a-declared-one.md) | mended |
 | 2140 | [A depot's device with no name of its own trains its files again](2140-a-depots-device-with-no-name-trains-its-files-again.md) | mended |
 | 2150 | [Lines that differ only in their feedback are taken for equal](2150-lines-that-differ-only-in-feedback-are-equal.md) | mended |
 | 2170 | [Slow devices' own labels are learnt poorly in a large cluster](2170-slow-devices-own-labels-are-learnt-poorly.md) | mended |

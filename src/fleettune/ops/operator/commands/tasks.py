@@ -74,7 +74,8 @@ def _about_labels(declared: "Declared") -> str:
         return f"It has {declared.answers} labels, and work with mostly other labels will wait."
     return (
         f"Labelling work that shares fewer than two of its {declared.answers} answers will wait. Does it have labels? "
-        "Then declare it from a file that has them all, with --labels. If it has none, add --free-text."
+        "Then declare it from a file that has them all, with --labels. If it has none and its own work waits, add "
+        "--free-text."
     )
 
 
