@@ -6,6 +6,7 @@
 
 #define SQUARE 32 /* of the square of sums that four registers hold */
 #define SHALLOW 8 /* a second product's words are a multiple of this, since a rank is padded to 32 */
+#define FEW 4     /* rows that are finished at a time */
 #define COPIED_WORDS (1 << 17) /* of an operand at a time, so that they stay in the second cache */
 
 #define LOAD(to, from) __asm__ volatile("tileloadd (%0,%1,1), %%tmm" #to : : "r"(from), "r"(64L) : "memory")
@@ -27,27 +28,6 @@ static void copy_for_amx(Matrix operand, Vector *to) {
                 i < operand.rows ? vectors(operand, i)[k] : (Vector){0};
 }
 
-/* Meanwhile it fetches from `ahead` on, so many `lines` at each turn. */
-INLINE void sum_square(const Vector *copied, Matrix panels, Index steps, const float *ahead, Index lines,
-                       Integers sums[SQUARE][2]) {
-    __asm__ volatile("tilezero %tmm0; tilezero %tmm1; tilezero %tmm2; tilezero %tmm3");
-    for (Index k = 0; k < steps; k++) {
-        STREAM(4, copied + k * SQUARE);
-        LOAD(6, vectors(panels, 0) + k * LANES);
-        ADD_DOTS(0, 4, 6);
-        LOAD(7, vectors(panels, 1) + k * LANES);
-        ADD_DOTS(1, 4, 7);
-        STREAM(5, copied + k * SQUARE + LANES);
-        ADD_DOTS(2, 5, 6);
-        ADD_DOTS(3, 5, 7);
-        for (Index line = 0; line < lines; line++) __builtin_prefetch(ahead += LANES, 0, 2);
-    }
-    STORE(0, &sums[0][0]);
-    STORE(1, &sums[0][1]);
-    STORE(2, &sums[LANES][0]);
-    STORE(3, &sums[LANES][1]);
-}
-
 /* Adds row `i` of a product, at two vectors of columns from `j` on, given the sums of its levels' products. */
 INLINE void add_row(const Product *p, Index i, Index j, const Integers sums[2], Vector totals[2]) {
     const Index depth = depth_of(p->operand);
@@ -57,25 +37,65 @@ INLINE void add_row(const Product *p, Index i, Index j, const Integers sums[2], 
     }
 }
 
-/* A square of out = start + the products, given the first one's sums. Any second is too shallow for the matrix unit. */
-static void finish_square(const Product *products, int count, Integers sums[SQUARE][2], Matrix start, Matrix out,
-                          Index first, Index j) {
-    const Product deep = products[0], shallow = products[count - 1];
-    for (Index i = first; i < LESSER(first + SQUARE, out.rows); i++) {
+/* The rows of out = start + the products that wait to be finished, at two vectors of columns from `j` on. */
+typedef struct {
+    __attribute__((aligned(64))) Integers sums[SQUARE][2]; /* the first product's */
+    const Product *products;
+    int count;
+    Matrix start, out;
+    Index next, end, j;
+} Unfinished;
+
+/* Finishes a few rows. Any second product is too shallow for the matrix unit. */
+static void finish_rows(Unfinished *u) {
+    const Product deep = u->products[0], shallow = u->products[u->count - 1];
+    const Matrix start = u->start, out = u->out;
+    const Index first = u->next, j = u->j, depth = u->count > 1 ? depth_of(shallow.operand) : 0;
+    Integers more[FEW][2] = {0};
+    for (Index k = 0; k < depth; k += SHALLOW)
+        UNROLLED(step, SHALLOW) UNROLLED(r, FEW) {
+            const Words word = (Words){0} + ((Word *)row(shallow.operand, LESSER(first + r, out.rows - 1)))[k + step];
+            UNROLLED(v, 2) more[r][v] = add_dots(more[r][v], ((Words *)row(shallow.panels, j + v))[k + step], word);
+        }
+    UNROLLED(r, FEW) {
+        const Index i = first + r;
+        if (i == out.rows) break;
         Vector totals[2];
         UNROLLED(v, 2) totals[v] = start.values ? vectors(start, i)[j + v] : (Vector){0};
-        add_row(&deep, i, j, sums[i - first], totals);
-        if (count > 1) {
-            Integers more[2] = {0};
-            for (Index k = 0; k < depth_of(shallow.operand); k += SHALLOW)
-                UNROLLED(step, SHALLOW) {
-                    const Words word = (Words){0} + ((Word *)row(shallow.operand, i))[k + step];
-                    UNROLLED(v, 2) more[v] = add_dots(more[v], ((Words *)row(shallow.panels, j + v))[k + step], word);
-                }
-            add_row(&shallow, i, j, more, totals);
+        add_row(&deep, i, j, u->sums[i % SQUARE], totals);
+        if (depth) add_row(&shallow, i, j, more[r], totals);
+        UNROLLED(v, 2) {
+            vectors(out, i)[j + v] = totals[v];
+            __builtin_prefetch(vectors(out, i) + j + 2 + v, 1, 2);
+            if (start.values) __builtin_prefetch(vectors(start, i) + j + 2 + v, 0, 2);
         }
-        UNROLLED(v, 2) vectors(out, i)[j + v] = totals[v];
     }
+    u->next += FEW;
+}
+
+/* Sums a square of so many rows into `u`. The two units work side by side, so meanwhile it finishes the square that
+   was there. It also fetches from `ahead` on, so many `lines` at each turn. */
+INLINE void sum_square(const Vector *copied, Index rows, Matrix panels, Index steps, const float *ahead, Index lines,
+                       Unfinished *u) {
+    __asm__ volatile("tilezero %tmm0; tilezero %tmm1; tilezero %tmm2; tilezero %tmm3");
+    for (Index k = 0, first = u->next; k < steps; k++) {
+        STREAM(4, copied + k * SQUARE);
+        LOAD(6, vectors(panels, 0) + k * LANES);
+        ADD_DOTS(0, 4, 6);
+        LOAD(7, vectors(panels, 1) + k * LANES);
+        ADD_DOTS(1, 4, 7);
+        if (rows > LANES) {
+            STREAM(5, copied + k * SQUARE + LANES);
+            ADD_DOTS(2, 5, 6);
+            ADD_DOTS(3, 5, 7);
+        }
+        for (Index line = 0; line < lines; line++) __builtin_prefetch(ahead += LANES, 0, 2);
+        while (u->next < u->end && (u->next - first) * steps < (k + 1) * SQUARE) finish_rows(u);
+    }
+    STORE(0, &u->sums[0][0]);
+    STORE(1, &u->sums[0][1]);
+    STORE(2, &u->sums[LANES][0]);
+    STORE(3, &u->sums[LANES][1]);
 }
 
 static const char *add_products_by_amx(const Product *products, int count, Matrix start, Matrix out) {
@@ -88,7 +108,7 @@ static const char *add_products_by_amx(const Product *products, int count, Matri
     const Index blocks = (out.rows * depth - 1) / COPIED_WORDS + 1;
     const Index height = rounded_up((out.rows - 1) / blocks + 1, SQUARE);
     SCRATCH(copied, height, depth);
-    __attribute__((aligned(64))) Integers sums[SQUARE][2];
+    Unfinished u = {.products = products, .count = count, .start = start, .out = out};
     __asm__ volatile("ldtilecfg %0" : : "m"(shapes));
     for (Index first = 0; first < out.rows; first += height) {
         const Index end = LESSER(first + height, out.rows), squares = (end - first - 1) / SQUARE + 1;
@@ -96,17 +116,13 @@ static const char *add_products_by_amx(const Product *products, int count, Matri
         copy_for_amx(rows_of(products->operand, first, height), (Vector *)copied.values);
         for (Index j = 0; j < out.columns / LANES; j += 2)
             for (Index i = first; i < end; i += SQUARE) {
-                const Matrix panels = rows_of(products->panels, j, 2), square = rows_of(out, i, SQUARE);
+                const Matrix panels = rows_of(products->panels, j, 2);
                 const float *ahead = row(panels, 2) + (i - first) / SQUARE * lines * depth;
-                for (Index r = 0; r < square.rows; r++)
-                    UNROLLED(v, 2) {
-                        __builtin_prefetch(vectors(square, r) + j + v, 1, 2);
-                        if (start.values) __builtin_prefetch(vectors(start, i + r) + j + v, 0, 2);
-                    }
-                sum_square(vectors(copied, i - first), panels, steps, ahead, lines, sums);
-                finish_square(products, count, sums, start, out, i, j);
+                sum_square(vectors(copied, i - first), end - i, panels, steps, ahead, lines, &u);
+                u.next = i, u.end = LESSER(i + SQUARE, end), u.j = j;
             }
     }
+    while (u.next < u.end) finish_rows(&u);
     __asm__ volatile("tilerelease");
     return NULL;
 }
