@@ -10,7 +10,7 @@ pass goes forward before any goes backward, so each graph has left the cache whe
 import json
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from statistics import median
 from types import ModuleType
 
@@ -70,10 +70,20 @@ def flops_an_example(base: BaseModel) -> float:
     return (PROMPT + ANSWER - 1) * server_flops(base.config, 1, RANK, ANSWER / (PROMPT + ANSWER - 1))
 
 
-def seconds(work: Callable[[], object], repeats: int) -> list[float]:
+def seconds(work: Callable[[], object], repeats: int, clock: Callable[[], float] = time.thread_time) -> list[float]:
     """After one that is not timed."""
-    marks = [(work(), time.thread_time())[1] for _ in range(1 + repeats)]
+    marks = [(work(), clock())[1] for _ in range(1 + repeats)]
     return np.diff(marks).tolist()
+
+
+def milliseconds_by_cores(step: Callable[[], None], counts: Sequence[int], repeats: int) -> dict[int, int]:
+    kernels.share_cores(cores := bytearray(1))
+    times = {count: list[float]() for count in counts}
+    for count in [*counts] * repeats:
+        cores[0] = count
+        times[count] += seconds(step, repeats=1, clock=time.perf_counter)
+    cores[0] = 1
+    return {count: round(1e3 * median(its)) for count, its in times.items()}
 
 
 def milliseconds_by_kernel(build: ModuleType, step: Callable[[], None], repeats: int) -> dict[str, float]:
@@ -104,10 +114,12 @@ def milliseconds_by_kernel(build: ModuleType, step: Callable[[], None], repeats:
 @click.option("--profile", is_flag=True, help="Also give each int8 kernel's milliseconds in a step.")
 @click.option("--together", default=0, help="Passes in one product. By default, as many as a server would put there.")
 @click.option("--repeats", default=9)
+@click.option("--cores", multiple=True, type=int, help="Also time a step by the clock on each such number, in turn.")
 @click.option("--build", type=click.Choice([*kernels.NATIVE, "float32"]), default=next(iter(kernels.NATIVE), "float32"))
 def main(
-    model: str, step: int, examples: int, rows: int, scored: int, profile: bool, together: int, repeats: int, build: str
-) -> None:
+    *, model: str, step: int, examples: int, rows: int, scored: int, profile: bool, together: int, repeats: int,
+    cores: tuple[int, ...], build: str,
+) -> None:  # fmt: skip
     keep_freed_memory()
     kernels.fastest, kernels.int8_build = kernels.BUILDS.get(build, kernels.fastest), kernels.NATIVE.get(build)
     base, passes = BaseModel(model), step // examples
@@ -117,6 +129,8 @@ def main(
     rate = passes_per_s * layout.tokens
     useful = passes_per_s * layout.positions * server_flops(base.config, 1, RANK, scored / rows)
     figures = {"build": build, "examples": examples, "tokens_per_s": round(rate), "useful_gflops": round(useful / 1e9)}
+    if cores:
+        figures["milliseconds_by_cores"] = milliseconds_by_cores(work, cores, repeats)
     if profile and kernels.int8_build:
         figures["milliseconds"] = milliseconds_by_kernel(kernels.int8_build, work, repeats)
     click.echo(json.dumps(figures))

@@ -25,6 +25,7 @@ class ArmBuild:
         command = [EMULATOR, "-cpu", "cortex-a76", self.program]
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.__name__, self.room = "_dotprod", lambda size: (bytearray(size), 0)
+        self.share_cores = None  # only its presence is checked
         text = "".join(path.read_text() for path in _SOURCES.glob("*.h"))
         for name, letters in re.findall(r'KERNEL\((\w+), "(\w+)"\)', text):
             setattr(self, name, partial(self._call, name, letters))

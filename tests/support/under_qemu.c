@@ -6,13 +6,14 @@
 
 #include "matrix.h"
 
-static struct Entry { const char *name, *letters, *(*run)(const Matrix *); } KERNELS[64];
+static struct Entry { const char *name, *letters, *(*run)(const Matrix *, Part); } KERNELS[64];
 #define KERNEL(name, letters)                                        \
-    static const char *name(const Matrix *arguments);                \
+    static const char *name(const Matrix *arguments, Part part);     \
     __attribute__((constructor)) static void list_##name(void) {     \
         KERNELS[__COUNTER__] = (struct Entry){#name, letters, name}; \
     }                                                                \
-    static const char *name(const Matrix *arguments)
+    static const char *name(const Matrix *arguments, Part part)
+#define SHARED_KERNEL KERNEL
 #include "kernels.h"
 
 int main(void) {
@@ -28,7 +29,7 @@ int main(void) {
                 (Matrix){shapes[i][2] ? malloc(shapes[i][2]) : NULL, shapes[i][0], shapes[i][1], shapes[i][1]};
             if (shapes[i][2] && !fread(arguments[i].values, shapes[i][2], 1, stdin)) return 1;
         }
-        putchar(KERNELS[kernel].run(arguments) != NULL);
+        putchar(KERNELS[kernel].run(arguments, (Part){0, 1}) != NULL);
         for (int i = 0; i < count; i++) {
             if (shapes[i][2]) fwrite(arguments[i].values, shapes[i][2], 1, stdout);
             free(arguments[i].values);

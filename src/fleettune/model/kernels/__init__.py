@@ -6,6 +6,7 @@ anyway, unless FLEETTUNE_FLOAT32 is set. `fine_int8.py` gives the forward produc
 """
 
 import os
+from mmap import mmap
 
 from fleettune.model.config import NARROW_PROJECTIONS, ModelConfig
 from fleettune.model.kernels import compiled
@@ -33,6 +34,16 @@ def for_model(config: ModelConfig, exact: bool = True, sparing: bool = False) ->
         return fastest
     kind = FineInt8 if "delta_net" in config.mixers else Int8
     return kind(int8_build, shared=not config.is_small, sparing=sparing)
+
+
+def share_cores(count: mmap | bytearray) -> None:
+    """From now on, each kernel that this thread calls uses as many cores as that byte then says.
+
+    Only one thread of a process may do this, and the process must not fork afterwards. Results have the same bits on
+    any number of cores, but for the last of a measured length.
+    """
+    for build in NATIVE.values():
+        build.share_cores(count)
 
 
 def for_projection(run: Kernels, name: str) -> Kernels:

@@ -33,7 +33,7 @@ def _load(name: str) -> ModuleType | None:
 
 class Compiled(Kernels):
     def __init__(self, build: ModuleType) -> None:
-        if not hasattr(build, "shortlist_run"):
+        if not hasattr(build, "share_cores"):
             raise ImportError(f"{build.__file__} was built from older sources: run `make install` again.")
         self._build = build
 

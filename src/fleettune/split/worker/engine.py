@@ -30,6 +30,7 @@ from fleettune.model.server_half import Activations, Pass, ServerHalf, blank_ada
 from fleettune.model.stored_layer import LayerCodec, Probes, StoredLayer
 from fleettune.split.worker import margins
 from fleettune.split.worker.frames import framed, read
+from fleettune.split.worker.idle_cores import IdleCores
 from fleettune.split.worker.memory import Block, SharedMemory
 from fleettune.split.worker.trays import Parcel, Tray, pack
 from fleettune.threads import WatchedThreads
@@ -131,6 +132,7 @@ class Engine:
 
     def __init__(self, setup: Setup) -> None:
         self.setup, self.base, self.memory = setup, BaseModel(setup.model), SharedMemory()
+        self.idle_cores = IdleCores(self.base.config)
         self.usual = Form(setup.rank, setup.cut, exact=False)
         self.optimizer = Muon(
             of_layers(blank_adapter(config := self.base.config, setup.rank), range(setup.cut, config.layers))
@@ -160,6 +162,8 @@ class Engine:
 
     def begin(self, takes_gpu: bool) -> Sizes:
         """Takes a GPU if it is to have one."""
+        if not self.setup.gpu:
+            self.idle_cores.borrow()
         if takes_gpu:
             self._has_gpu, self._unwatched_until = True, time.monotonic() + GPU_BEGIN_S
             device = claim_gpu()

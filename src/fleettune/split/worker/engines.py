@@ -162,6 +162,10 @@ class Engines:
                 process.running.append(job)
                 if not process.writer.is_closing():
                     process.writer.writelines(framed(job.call))
+                self._divide_cores()
+
+    def _divide_cores(self) -> None:
+        self._engine.idle_cores.divide(len(self.ready), busy=sum(1 for each in self.ready if each.running))
 
     async def _keep_one(self) -> NoReturn:
         while True:
@@ -189,6 +193,7 @@ class Engines:
             self._feed(process, due_by=time.monotonic())
             self.when_free()
             self._feed(process)
+            self._divide_cores()
             error, result = await receive(reader)
             job, process.took_s = process.running.popleft(), time.monotonic() - process.since
             process.since += process.took_s

@@ -77,7 +77,7 @@ INLINE void fetch(const float *values, Index count) {
 
 /* Forward into `attended`, or backward from it if there are gradients to fill. Each row of `examples` has a length,
    how many first positions are the example before's, and how many last ones ask. */
-KERNEL(attend, "rrrrrrnnnwwww") {
+SHARED_KERNEL(attend, "rrrrrrnnnwwww") {
     const Matrix q = arguments[0], k = arguments[1], v = arguments[2], examples = arguments[3], *angles = &arguments[4];
     const Matrix attended = arguments[9], dq = arguments[10], dk = arguments[11], dv = arguments[12];
     const float scale = *arguments[6].values, cap = *arguments[8].values;
@@ -104,7 +104,7 @@ KERNEL(attend, "rrrrrrnnnwwww") {
         const Matrix keys = rows_of(keyed, 0, length), values = rows_of(keyed, room, length);
         const Matrix key_slopes = rows_of(keyed, 2 * room, length), value_slopes = rows_of(keyed, 3 * room, length);
         for (Index place = shared; place < length; place++) path.values[place] = next_key++;
-        for (Index column = 0; column < k.columns; column += width) {
+        EACH_OWN(column, k.columns, width) {
 #define KEYED(m) (row(m, path.values[place]) + column)
             for (Index place = 0; place < length; place++) {
                 turn(KEYED(k), angles, place, 1, false, row(keys, place));

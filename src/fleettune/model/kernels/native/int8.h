@@ -102,16 +102,17 @@ INLINE void round_weights(Matrix weights, const float *scales, Matrix operand, f
     }
 }
 
-/* Panels that sum over an operand's rows, and those rows' scales. Missing rows get a scale of zero. */
-static void interleave(Matrix operand, Matrix panels, float *scales) {
+/* Panels that sum over an operand's rows, from its `column` on, and those rows' scales. Missing rows' are zero. */
+static void interleave(Matrix operand, Index column, Matrix panels, float *scales) {
     const Index depth = panels.columns / LANES - 1;
+    const Matrix words = columns_of(operand, (Span){column / 4, panels.rows * LANES / 4});
     for (Index k = 0; k < 4 * depth; k++) scales[k] = k < operand.rows ? scale_of(operand, k) : 0;
     for (Index j = 0; j < panels.rows; j++) vectors(panels, j)[depth] = (Vector){0} + 1;
     for (Index k = 0; k < depth; k++)
         for (Index j = 0; j < panels.rows / 4; j++) {
             Words from[4], pairs[4];
             UNROLLED(i, 4)
-                from[i] = (Words)vectors(operand, LESSER(4 * k + i, operand.rows - 1))[j] ^ OFFSET * 0x01010101;
+                from[i] = (Words)vectors(words, LESSER(4 * k + i, operand.rows - 1))[j] ^ OFFSET * 0x01010101;
             UNROLLED(i, 2) {
                 pairs[2 * i] = (from[2 * i] & 0x00FF00FF) | (from[2 * i + 1] << 8 & 0xFF00FF00);
                 pairs[2 * i + 1] = (from[2 * i] >> 8 & 0x00FF00FF) | (from[2 * i + 1] & 0xFF00FF00);

@@ -5,10 +5,10 @@
 #include "products.h"
 
 /* Forward, or backward if there is a gradient. */
-KERNEL(normalize, "rrnrrw") {
+SHARED_KERNEL(normalize, "rrnrrw") {
     const Matrix x = arguments[0], gain = arguments[1], given = arguments[3], start = arguments[4], out = arguments[5];
     REQUIRE(has_shape(gain, 1, x.columns) && alike(x, out) && none_or_alike(given, x) && none_or_alike(start, x));
-    for (Index i = 0; i < x.rows; i++) {
+    EACH_OWN(i, x.rows, 1) {
         const float inverse = 1 / sqrtf(dot(row(x, i), row(x, i), x.columns) / x.columns + *arguments[2].values);
         EACH(j, x.columns) row(out, i)[j] = row(given.values ? given : x, i)[j] * inverse * gain.values[j];
         if (!given.values) continue;

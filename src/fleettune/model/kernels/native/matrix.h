@@ -73,6 +73,26 @@ INLINE Matrix rows_of(Matrix m, Index first, Index rows) {
     return m.values ? (Matrix){row(m, first), LESSER(rows, m.rows - first), m.columns, m.down} : NONE;
 }
 
+/* A SHARED_KERNEL is called once for each `part` of its work, maybe on several cores at once. */
+typedef struct {
+    Index index, count;
+} Part;
+typedef struct {
+    Index first, count;
+} Span;
+
+INLINE Matrix columns_of(Matrix m, Span span) {
+    return (Matrix){m.values ? m.values + span.first : NULL, m.rows, span.count, m.down};
+}
+
+/* That part of a total which is a multiple of the unit. It may be empty. */
+INLINE Span span_of(Part part, Index total, Index unit) {
+    const Index first = total / unit * part.index / part.count, end = total / unit * (part.index + 1) / part.count;
+    return (Span){first * unit, (end - first) * unit};
+}
+#define EACH_OWN(i, total, unit) \
+    for (Index i = span_of(part, total, unit).first, stop = i + span_of(part, total, unit).count; i < stop; i += unit)
+
 /* A kernel returns NULL, or what it needed and did not get. It checks every shape before it touches memory.
    Whoever includes the kernels defines KERNEL(name, letters). Each argument has a letter: r and w for float32 that is
    read or written, which may be None; R and W for bytes; n for a number. */

@@ -1,10 +1,10 @@
 /* The kernels as a Python module, whose only caller is `compiled.py`.
 
-   They start no thread and keep no state, so they are safe across a fork, and they run without the GIL. */
+   They run without the GIL. Until `share_cores`, they start no thread and keep no state, and are safe across a fork. */
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
 
-#include "matrix.h"
+#include "team.h"
 
 #if defined(__aarch64__) && defined(__linux__)
 #include <sys/auxv.h>
@@ -23,22 +23,25 @@ static const char *view(PyObject *object, char letter, Py_buffer *buffer, Matrix
     return *m = (Matrix){buffer->buf, buffer->ndim == 2 ? buffer->shape[0] : 1, columns, columns}, NULL;
 }
 
-static const char *run(const char *(*kernel)(const Matrix *), const Matrix *arguments) {
+/* How many cores this thread's kernels may use. Another process may change that at any time. */
+static _Thread_local const volatile uint8_t *cores;
+
+static PyObject *share_cores(PyObject *module, PyObject *byte) {
+    Py_buffer buffer; /* never released, so that the byte lasts */
+    if (PyObject_GetBuffer(byte, &buffer, PyBUF_SIMPLE) < 0) return NULL;
+    cores = buffer.len ? buffer.buf : NULL;
+    Py_RETURN_NONE;
+}
+
+static const char *run(Kernel kernel, bool is_shared, const Matrix *arguments) {
     PyThreadState *thread = PyEval_SaveThread();
-#ifdef __x86_64__ /* a subnormal result costs a hundred cycles here, so it is made zero */
-    const unsigned mode = __builtin_ia32_stmxcsr();
-    __builtin_ia32_ldmxcsr(mode | 1 << 15);
-#endif
-    const char *need = kernel(arguments);
-#ifdef __x86_64__
-    __builtin_ia32_ldmxcsr(mode);
-#endif
+    const int parts = is_shared && cores ? *cores : 1;
+    const char *need = parts > 1 ? run_in_parts(kernel, arguments, parts) : run_part(kernel, arguments, (Part){0, 1});
     PyEval_RestoreThread(thread);
     return need;
 }
 
-static PyObject *call(const char *(*kernel)(const Matrix *), const char *letters, PyObject *const *objects,
-                      Index count) {
+static PyObject *call(Kernel kernel, bool is_shared, const char *letters, PyObject *const *objects, Index count) {
     Py_buffer buffers[MOST_ARGUMENTS] = {0};
     Matrix arguments[MOST_ARGUMENTS] = {0};
     float numbers[MOST_ARGUMENTS];
@@ -48,7 +51,7 @@ static PyObject *call(const char *(*kernel)(const Matrix *), const char *letters
             numbers[i] = PyFloat_AsDouble(objects[i]), arguments[i] = (Matrix){&numbers[i], 1, 1, 1};
             if (PyErr_Occurred()) need = "a number";
         } else if (objects[i] != Py_None) need = view(objects[i], letters[i], &buffers[i], &arguments[i]);
-    if (!need) need = run(kernel, arguments);
+    if (!need) need = run(kernel, is_shared, arguments);
     for (Index i = 0; i < MOST_ARGUMENTS; i++) PyBuffer_Release(&buffers[i]);
     return need ? PyErr_Format(PyExc_ValueError, "a kernel needs %s", need) : Py_NewRef(Py_None);
 }
@@ -86,16 +89,19 @@ static PyObject *runnable(PyObject *module, PyObject *nothing) {
 #endif
 }
 
-static PyMethodDef methods[64] = {{"room", room, METH_O}, {"runnable", runnable, METH_NOARGS}};
-#define KERNEL(name, letters)                                                                   \
-    static const char *name(const Matrix *arguments);                                           \
+static PyMethodDef methods[64] = {
+    {"room", room, METH_O}, {"runnable", runnable, METH_NOARGS}, {"share_cores", share_cores, METH_O}};
+#define KERNEL(name, letters) LISTED(name, false, letters)
+#define SHARED_KERNEL(name, letters) LISTED(name, true, letters)
+#define LISTED(name, is_shared, letters)                                                        \
+    static const char *name(const Matrix *arguments, Part part);                                \
     static PyObject *py_##name(PyObject *module, PyObject *const *objects, Py_ssize_t count) {  \
-        return call(name, letters, objects, count);                                             \
+        return call(name, is_shared, letters, objects, count);                                  \
     }                                                                                           \
     __attribute__((constructor)) static void list_##name(void) {                                \
-        methods[2 + __COUNTER__] = (PyMethodDef){#name, (PyCFunction)py_##name, METH_FASTCALL}; \
+        methods[3 + __COUNTER__] = (PyMethodDef){#name, (PyCFunction)py_##name, METH_FASTCALL}; \
     }                                                                                           \
-    static const char *name(const Matrix *arguments)
+    static const char *name(const Matrix *arguments, Part part)
 #include "kernels.h"
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "kernels", .m_methods = methods};

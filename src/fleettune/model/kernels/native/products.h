@@ -5,21 +5,21 @@
 
 #define THIN 32 /* a thin matrix's columns are padded to a multiple of this */
 
-KERNEL(operand, "rw") {
+SHARED_KERNEL(operand, "rw") {
     const Matrix x = arguments[0], out = arguments[1];
     REQUIRE(is_operand(out, x.rows, x.columns));
     SCRATCH(spare, 1, x.columns);
-    for (Index i = 0; i < x.rows; i++) rotate_and_round(row(x, i), x.columns, TOP, row(out, i), spare.values);
+    EACH_OWN(i, x.rows, 1) rotate_and_round(row(x, i), x.columns, TOP, row(out, i), spare.values);
     return NULL;
 }
 
 /* What rounding loses of each row: in panels if it is a weight's, and else in an operand. */
-KERNEL(remainder_of, "rnw") {
+SHARED_KERNEL(remainder_of, "rnw") {
     const Matrix x = arguments[0], out = arguments[2];
     const float top = *arguments[1].values ? 127 : TOP;
     REQUIRE(x.columns % BLOCK == 0 && alike(x, out));
     SCRATCH(rounded, 1, x.columns / 4 + 2);
-    for (Index i = 0; i < x.rows; i++) {
+    EACH_OWN(i, x.rows, 1) {
         float *values = row(out, i);
         rotate_and_round(row(x, i), x.columns, top, rounded.values, values);
         const float scale = scale_of(rounded, 0), inverse = 1 / scale;
@@ -50,11 +50,13 @@ KERNEL(pack, "rw") {
     return NULL;
 }
 
-KERNEL(multiply, "rrrw") {
+SHARED_KERNEL(multiply, "rrrw") {
     const Matrix x = arguments[0], packed = arguments[1], start = arguments[2], out = arguments[3];
     REQUIRE(has_blocks(x) && out.columns % THIN == 0 && out.rows == x.rows && none_or_alike(start, out));
     REQUIRE(has_shape(packed, out.columns, depth_of(x) + 1));
-    return add_products(&(Product){x, as_panels(packed)}, 1, start, out, NULL);
+    const Span own = span_of(part, out.columns, out.columns % BLOCK ? THIN : BLOCK); /* whole tiles, if it can */
+    Product product = {x, as_panels(rows_of(packed, own.first, own.count))};
+    return add_products(&product, 1, columns_of(start, own), columns_of(out, own), NULL);
 }
 
 /* Panels for a product with this matrix itself, not its transpose, and the scales of its rows. */
@@ -64,12 +66,12 @@ KERNEL(pack_upright, "rww") {
     REQUIRE(rank && m.columns % BLOCK == 0 && has_shape(out, m.columns, rank / 4 + 1) && has_shape(scales, 1, rank));
     SCRATCH(rounded, m.rows, m.columns / 4 + 2);
     for (Index i = 0; i < m.rows; i++) round_row(row(m, i), m.columns, 127, row(rounded, i));
-    interleave(rounded, as_panels(out), scales.values);
+    interleave(rounded, 0, as_panels(out), scales.values);
     return NULL;
 }
 
-/* `up` is None if the factors' product is in the packed matrix already. */
-KERNEL(multiply_adapted, "rrrrrrww") {
+/* `up` is None if the factors' product is in the packed matrix already. Each part works `thin` out for itself. */
+SHARED_KERNEL(multiply_adapted, "rrrrrrww") {
     const Matrix x = arguments[0], packed = arguments[1], down = arguments[2], up = arguments[3], scales = arguments[4];
     const Matrix start = arguments[5], thin = arguments[6], out = arguments[7];
     const Index rank = down.rows, outputs = out.columns;
@@ -82,12 +84,16 @@ KERNEL(multiply_adapted, "rrrrrrww") {
     const Index height = rounded_up(x.rows / blocks + 1, HEIGHT);
     SCRATCH(weights, height, rank / 4 + 2);
     SCRATCH(spare, 1, rank);
+    SCRATCH(thin_again, part.index ? x.rows : 0, rank);
+    const Span own = span_of(part, outputs, BLOCK);
+    const Matrix panels = as_panels(rows_of(packed, own.first, own.count));
     for (Index i = 0; i < x.rows; i += height) {
-        const Matrix some = rows_of(x, i, height);
-        Product products[] = {{some, as_panels(packed)}, {weights, as_panels(up)}};
-        TRY(add_products(&(Product){some, as_panels(down)}, 1, NONE, rows_of(thin, i, height), packed.values));
-        if (up.values) round_weights(rows_of(thin, i, height), scales.values, weights, spare.values);
-        TRY(add_products(products, up.values ? 2 : 1, rows_of(start, i, height), rows_of(out, i, height), NULL));
+        const Matrix some = rows_of(x, i, height), own_thin = rows_of(part.index ? thin_again : thin, i, height);
+        const Matrix from = rows_of(columns_of(start, own), i, height), to = rows_of(columns_of(out, own), i, height);
+        Product products[] = {{some, panels}, {weights, as_panels(rows_of(up, own.first, own.count))}};
+        TRY(add_products(&(Product){some, as_panels(down)}, 1, NONE, own_thin, panels.values));
+        if (up.values) round_weights(own_thin, scales.values, weights, spare.values);
+        TRY(add_products(products, up.values ? 2 : 1, from, to, NULL));
     }
     return NULL;
 }
@@ -141,10 +147,13 @@ static void use_rows(Matrix weights, Matrix panels, Matrix before, Index i, Use 
 
 /* Positions differ much in the size of their gradients, so only a run of them shares a scale.
    The result is left rotated, as `x` is. */
-static const char *outer(Matrix thin, Matrix x, Use *use) {
+static const char *outer(Matrix thin, Matrix x, Part part, Use *use) {
     enum { RUN = 128 };
-    const Index rank = rounded_up(use->out.rows, 4), width = use->out.columns;
-    REQUIRE(thin.rows > 0 && is_operand(x, thin.rows, width) && thin.columns % THIN == 0 && rank <= thin.columns);
+    const Span own = span_of(part, use->out.columns, BLOCK);
+    const Index rank = rounded_up(use->out.rows, 4), width = own.count;
+    REQUIRE(thin.rows > 0 && is_operand(x, thin.rows, use->out.columns) && thin.columns % THIN == 0);
+    REQUIRE(rank <= thin.columns);
+    use->start = columns_of(use->start, own), use->out = columns_of(use->out, own);
     SCRATCH(turned, thin.columns, RUN);
     SCRATCH(weights, rank, RUN / 4 + 2);
     SCRATCH(panels, width / LANES, (LESSER(RUN, x.rows + 3) / 4 + 1) * LANES);
@@ -155,7 +164,7 @@ static const char *outer(Matrix thin, Matrix x, Use *use) {
         float scales[RUN] = {0}, spare[RUN];
         weights.columns = depth + 2, panels.columns = (depth + 1) * LANES;
         for (Index i = 0; i < count; i += LANES) transpose(rows_of(thin, first + i, LANES), turned.values + i, RUN);
-        interleave(rows_of(x, first, RUN), panels, scales);
+        interleave(rows_of(x, first, RUN), own.first, panels, scales);
         round_weights((Matrix){turned.values, rank, count, RUN}, scales, weights, spare);
         for (Index i = 0; i < rank; i += 4)
             use_rows(weights, panels, first ? so_far : NONE, i, first + RUN < x.rows ? &keep : use);
@@ -163,19 +172,28 @@ static const char *outer(Matrix thin, Matrix x, Use *use) {
     return NULL;
 }
 
-KERNEL(sum_outer, "rrw") { return outer(*arguments, arguments[1], &(Use){NONE, arguments[2], 1, arguments->values}); }
+SHARED_KERNEL(sum_outer, "rrw") {
+    return outer(arguments[0], arguments[1], part, &(Use){NONE, arguments[2], 1, arguments->values});
+}
+
+INLINE void add_atomically(float *total, float more) {
+    float old = 0;
+    while (!__atomic_compare_exchange(total, &old, &(float){old + more}, true, __ATOMIC_RELAXED, __ATOMIC_RELAXED))
+        continue;
+}
 
 /* Adds each span of the rows at its scale, or without an `out`, adds to its square. Spans share no rounding. */
-KERNEL(outers, "rrrwrw") {
+SHARED_KERNEL(outers, "rrrwrw") {
     const Matrix thin = arguments[0], x = arguments[1], spans = arguments[2], each = arguments[3];
     const Matrix start = arguments[4], out = arguments[5], shape = {NULL, thin.columns, 4 * depth_of(x)};
     REQUIRE(has_shape(each, 1, spans.rows) && spans.columns == 2 && has_blocks(x) && none_or_alike(start, out));
     for (Index p = 0; p < spans.rows; p++) {
         const float first = row(spans, p)[0], end = row(spans, p)[1];
         REQUIRE(0 <= first && first < end && end <= LESSER(x.rows, thin.rows));
-        Use use = {p ? out : start, out.values ? out : shape, each.values[p], row(x, end)};
-        TRY(outer(rows_of(thin, first, end - first), rows_of(x, first, end - first), &use));
-        UNROLLED(v, WIDTH) each.values[p] += sum_of(use.squares[v]);
+        Use use = {p ? out : start, out.values ? out : shape, out.values ? each.values[p] : 0, row(x, end)};
+        TRY(outer(rows_of(thin, first, end - first), rows_of(x, first, end - first), part, &use));
+        UNROLLED(v, WIDTH - 1) use.squares[0] += use.squares[1 + v];
+        if (!out.values) add_atomically(&each.values[p], sum_of(use.squares[0]));
     }
     return NULL;
 }
@@ -188,12 +206,12 @@ KERNEL(rotate_back, "w") {
 }
 
 /* The activation is x * sigmoid(linear * x + cubic * x³). Each gate and its up are saved as a pair of bfloat16. */
-KERNEL(gate, "rrnnww") {
+SHARED_KERNEL(gate, "rrnnww") {
     const Matrix gates = arguments[0], ups = arguments[1], saved = arguments[4], out = arguments[5];
     const float linear = *arguments[2].values, cubic = *arguments[3].values;
     REQUIRE(alike(gates, ups) && alike(gates, saved) && is_operand(out, gates.rows, gates.columns));
     SCRATCH(product, 1, gates.columns);
-    for (Index i = 0; i < gates.rows; i++) {
+    EACH_OWN(i, gates.rows, 1) {
         EACH(j, gates.columns) {
             const float x = row(gates, i)[j], up = row(ups, i)[j];
             row(saved, i)[j] = float_of(((bits_of(x) + 0x8000) & 0xFFFF0000) | (bits_of(up) + 0x8000) >> 16);
@@ -204,12 +222,12 @@ KERNEL(gate, "rrnnww") {
     return NULL;
 }
 
-KERNEL(gate_gradient, "rrnnww") {
+SHARED_KERNEL(gate_gradient, "rrnnww") {
     const Matrix saved = arguments[0], gradient = arguments[1], *outs = &arguments[4];
     const float linear = *arguments[2].values, cubic = *arguments[3].values;
     REQUIRE(alike(saved, gradient) && is_operand(outs[0], saved.rows, saved.columns) && alike(outs[0], outs[1]));
     SCRATCH(slopes, 2, saved.columns);
-    for (Index i = 0; i < saved.rows; i++) {
+    EACH_OWN(i, saved.rows, 1) {
         EACH(j, saved.columns) {
             const uint32_t pair = bits_of(row(saved, i)[j]);
             const float x = float_of(pair & 0xFFFF0000), up = float_of(pair << 16);
@@ -254,7 +272,7 @@ INLINE void draw(const float *weights, const Word *words, Index count, float res
 }
 
 /* Takes a run of logits into each position's shortlist, and uses them up: `count` words from `first`, then padding. */
-KERNEL(shortlist_run, "wnnnrwww") {
+SHARED_KERNEL(shortlist_run, "wnnnrwww") {
     const Matrix logits = arguments[0], chances = arguments[4];
     const Matrix tokens = arguments[5], best = arguments[6], rests = arguments[7];
     const Index first = *arguments[1].values, count = *arguments[2].values, columns = logits.columns;
@@ -263,7 +281,7 @@ KERNEL(shortlist_run, "wnnnrwww") {
     REQUIRE(has_shape(tokens, logits.rows, LIKELIEST + DRAWN) && has_shape(best, logits.rows, LIKELIEST));
     REQUIRE(alike(chances, rests));
     SCRATCH(scratch, 1, columns);
-    for (Index i = 0; i < logits.rows; i++) {
+    EACH_OWN(i, logits.rows, 1) {
         Word *words = (Word *)scratch.values, *listed = (Word *)row(tokens, i);
         float *x = row(logits, i), last_floor = row(best, i)[LIKELIEST - 1], total = 0;
         if (cap) EACH(j, count) x[j] = soft_cap(x[j], cap);
