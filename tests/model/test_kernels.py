@@ -158,11 +158,12 @@ def test_the_head_draws_each_word_by_its_chance(int8, tmp_path):
     assert_is_fair(shortlist, head.values @ hidden_AD[0])
 
 
+@pytest.mark.parametrize("predict", [expected_of_a_shortlist, Int8.predict])
 @pytest.mark.parametrize("scale", [0.01, 8, 12])
-def test_the_head_keeps_the_gradient_of_a_sure_prediction(int8, scale):
+def test_the_head_keeps_the_gradient_of_a_sure_prediction(int8, scale, predict):
     rows_AD = BASE.head.values[100:150]
     hidden_AD = scale * rows_AD / np.vecdot(rows_AD, rows_AD)[:, None]
-    ours_AD, our_A = expected_of_a_shortlist(int8, BASE.head, hidden_AD)
+    ours_AD, our_A = predict(int8, BASE.head, hidden_AD)
     theirs_AD, their_A = PORTABLE.predict(BASE.head, hidden_AD)
     sure_AD = BASE.head.values[(hidden_AD @ BASE.head.values.T).argmax(axis=1)]
     errors_A, gradients_A = (np.linalg.norm(theirs_AD - x, axis=1) for x in (ours_AD, sure_AD))
@@ -175,12 +176,14 @@ def test_a_ragged_head_in_any_type(int8, tmp_path, dtype):
     head = BaseModel(random_model(tmp_path, dtype=dtype, vocab_size=1001, **WHOLE_BLOCKS)).head
     hidden_AD = 10 * noise(9, 64)
     assert_close(expected_of_a_shortlist(int8, head, hidden_AD), PORTABLE.predict(head, hidden_AD), 0.005)
+    assert_close(int8.predict(head, hidden_AD), PORTABLE.predict(head, hidden_AD), 0.005)
 
 
 def test_a_capped_head_in_int8(int8):
     hidden_AD = 3 * noise(9, BASE.config.width)
     capped, plain = (PORTABLE.predict(BASE.head, hidden_AD, cap) for cap in (8.0, 0.0))
     assert_close(expected_of_a_shortlist(int8, BASE.head, hidden_AD, 8.0), capped, 0.01)
+    assert_close(int8.predict(BASE.head, hidden_AD, 8.0), capped, 0.01)
     assert np.all(capped[1] < plain[1] - 0.1)
 
 

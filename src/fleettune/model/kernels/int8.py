@@ -25,6 +25,7 @@ from fleettune.model.kernels.portable import (
     count_runs,
     log_of_the_rest,
     soft_cap,
+    times_cap_slope,
 )
 from fleettune.model.weights import Weight, widen
 from fleettune.progress import note_progress
@@ -133,6 +134,29 @@ class Int8(Compiled):
             np.vecdot(widen(head.mapped[some_AK[:, :LIKELIEST]]), some_AD[:, None], out=out_AL)
         return Shortlist(tokens_AK.astype(np.int64), np.column_stack([soft_cap(best_AL, cap), rest_A]))
 
+    def predict(self, head: Weight, hidden_AD: Floats, cap: float = 0.0) -> tuple[Floats, Floats]:
+        """The likeliest words' rows stay in float32, since a sure prediction's gradient is what is left of them."""
+        shortlist, (answers, width) = self._undrawn_shortlist(head, hidden_AD, cap), hidden_AD.shape
+        tokens_AL, log_sum_exp_A = shortlist.tokens_AK[:, :LIKELIEST], shortlist.log_sum_exp_A
+        pulls_AL = times_cap_slope(shortlist.weights_AK[:, :LIKELIEST], shortlist.logits_AL[:, :LIKELIEST], cap)
+        mean_row_AD, logits_AV = np.zeros_like(hidden_AD), self.empty(answers, WORDS_AT_ONCE)
+        for tokens_A, pulls_A in zip(tokens_AL.T, pulls_AL.T, strict=True):
+            mean_row_AD += pulls_A[:, None] * widen(head.mapped[tokens_A])
+        hidden, (runs_AL, places_AL) = self.operand(hidden_AD), np.divmod(tokens_AL, WORDS_AT_ONCE)
+        to_logits = self._packed(head, self._rows_in_runs).words.reshape(-1, WORDS_AT_ONCE, width // 4 + 1)
+        from_weights = self._packed(head, self._columns_in_runs).words.reshape(-1, width, WORDS_AT_ONCE // 4 + 1)
+        for run, (to_run, from_run) in enumerate(zip(to_logits, from_weights, strict=True)):
+            note_progress()
+            self._build.multiply(hidden, to_run, None, logits_AV)
+            capped_AV = soft_cap(logits_AV, cap)
+            weights_AV = capped_AV - log_sum_exp_A[:, None]
+            np.exp(weights_AV, out=weights_AV)
+            weights_AV[np.nonzero(runs_AL == run)[0], places_AL[runs_AL == run]] = 0
+            weights_AV[:, head.shape[0] - run * WORDS_AT_ONCE :] = 0
+            pulls = self.operand(times_cap_slope(weights_AV, capped_AV, cap))
+            self._build.multiply(pulls, from_run, mean_row_AD, mean_row_AD)
+        return mean_row_AD, log_sum_exp_A
+
     def log_sum_exp(self, head: Weight, hidden_AD: Floats, cap: float = 0.0) -> Floats:
         return self._undrawn_shortlist(head, hidden_AD, cap).log_sum_exp_A
 
@@ -148,6 +172,7 @@ class Int8(Compiled):
         return self.empty(rows, values // 4 + 2)
 
     def _panels(self, matrix: Floats) -> Floats:
+        note_progress()
         self._build.pack(matrix, words := self.empty(padded(len(matrix)), matrix.shape[1] // 4 + 1))
         return words
 
@@ -172,6 +197,10 @@ class Int8(Compiled):
     @staticmethod
     def _rows_in_runs(stored: np.ndarray) -> Iterator[np.ndarray]:
         return (np.pad(run, ((0, WORDS_AT_ONCE - len(run)), (0, 0))) for run in _runs(stored))
+
+    @staticmethod
+    def _columns_in_runs(stored: np.ndarray) -> Iterator[np.ndarray]:
+        return (run.T for run in Int8._rows_in_runs(stored))
 
 
 def _shapes(outputs: int, inputs: int, rank: int, merged: bool) -> list[tuple[int, int]]:
