@@ -14,6 +14,7 @@ Real nights differ in which passes meet in a step, and a killed engine adds to t
 | **Twins: the same passes in the same steps, in one process** | Only the arithmetic differs. Three tasks of 1,280 examples gave -0.0008, +0.0002 and -0.0004 for bfloat16 against a core |
 
 So `quality.twin_nights` has the gate, and passes only if the whole 90% confidence interval of six tasks is within 0.01.
+It sees small faults. Leaving out the last layer's gradient cost those three tasks 0.010 to 0.025, and leaving out a quarter of the passes 0.009 to 0.013.
 The real nights stay, since only they run the worker, its sums and a killed engine. They fail if their gap is over 0.01 beyond chance, so they catch only a large fault.
 Both take `--model`. Neither has run on a real model, since a machine with no network has no weights.
 

@@ -2,7 +2,8 @@
 
 gRPC can bound its connections, but not choose among them. So the server listens on a Unix socket of its own, and the
 door splices each caller to that. It holds no key and decrypts nothing. It runs on the server's event loop, so a server
-whose loop has hung shows no sign of life, and its callers go elsewhere.
+whose loop has hung shows no sign of life, and its callers go elsewhere. A split server answers devices without gRPC's
+library, and is handed their sockets.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
+from typing import Protocol
 
 from fleettune.errors import UserError
 from fleettune.wire.lobby import QUEUE_S, ROOM, Arrival, Lobby
@@ -33,11 +35,20 @@ _MOST_WASTED, _AFTER_WASTE_S = 16, 30.0
 _UNACKNOWLEDGED_MS = 120_000
 
 
+class Passage(Protocol):
+    """What becomes of a caller that is let in."""
+
+    answered_at: float
+    """When the server first spoke to it."""
+
+    def close(self) -> None: ...
+
+
 @dataclass(eq=False)
 class Guest:
     """A connection that has a place."""
 
-    splice: Splice | None = None
+    passage: Passage | None = None
     has_knocked: bool = False
     name: str = ""
     came_at: float = field(default_factory=time.monotonic)
@@ -79,6 +90,8 @@ class Door:
         """
         self.inside = f"fleettune-{secrets.token_hex(8)}"
         """The abstract name on which the server is to listen."""
+        self.answer: Callable[[str, Arrival, Callable[[], None], Callable[[], None]], Passage] | None = None
+        """Takes the place of a splice to that name. It is given the caller's number, and a splice's callbacks."""
         self._places, self._has_business, self._diverted_to = places, has_business, diverted_to
         self._loop, self._numbers, self._lobby = (
             asyncio.get_running_loop(),
@@ -91,7 +104,7 @@ class Door:
         """Each device's. Its other connections have no claim to a place."""
         self._on_business: set[str] = set()
         self._free, self._held_back_at, self._late_at, self._looked_at = free, -math.inf, -math.inf, math.inf
-        self._yet_to_call: dict[str, Splice] = {}
+        self._yet_to_call: dict[str, Passage] = {}
         self._handshakes, self._unanswered = handshakes, set[str]()
         self._wasted, self._wasteful_at = 0, -math.inf
         """By how many the fleet's handshakes that led to no call have lately outnumbered those that did."""
@@ -138,8 +151,8 @@ class Door:
 
     def close(self) -> None:
         for guest in [*self._guests.values(), *self._trusted.values()]:
-            if guest.splice:
-                guest.splice.close()
+            if guest.passage:
+                guest.passage.close()
 
     def _look(self, listener: socket.socket) -> None:
         self._timer = self._loop.call_later(LOOK_EVERY_S, self._look, listener)
@@ -152,8 +165,8 @@ class Door:
         if (wanted := self._lobby.queued) and not self._has_a_place:
             idle = [each for each in self._guests.values() if not self._has_claim(each, now)]
             for guest in sorted(idle, key=lambda each: each.kept_until)[:wanted]:
-                if guest.splice:
-                    guest.splice.close()
+                if guest.passage:
+                    guest.passage.close()
 
     def _pace(self, listener: socket.socket, now: float) -> None:
         is_wasteful = self._lobby.knocking and now < self._wasteful_at + _AFTER_WASTE_S
@@ -183,7 +196,7 @@ class Door:
     def _has_claim(self, guest: Guest, now: float) -> bool:
         if guest.name and self._latest.get(guest.name) is not guest:
             return False
-        is_new = guest.splice is not None and now < guest.splice.answered_at + FIRST_CALL_S
+        is_new = guest.passage is not None and now < guest.passage.answered_at + FIRST_CALL_S
         return is_new or guest.calls > 0 or now < guest.kept_until or self._has_business(guest.name)
 
     def _accept(self, listener: socket.socket) -> None:
@@ -212,15 +225,21 @@ class Door:
                 continue
             other = self._diverted_to(caller.hello)
             try:
-                inner = _dial(other) if other else self._dial_inside(number)
+                passage = self._pass_on(caller, number, other)
             except OSError:
                 caller.socket.close()
             else:
                 guests = self._trusted if other else self._guests
-                left, answered = partial(self._left, number), partial(self._answered, number)
-                splice = self._yet_to_call[number] = Splice(caller.socket, inner, caller.hello, left, answered)
-                guests[number] = Guest(splice, has_knocked)
+                guests[number] = Guest(passage, has_knocked)
+                self._yet_to_call[number] = passage
                 self._unanswered.add(number)
+
+    def _pass_on(self, caller: Arrival, number: str, other: tuple[str, int] | None) -> Passage:
+        left, answered = partial(self._left, number), partial(self._answered, number)
+        if self.answer and not other:
+            return self.answer(number, caller, left, answered)
+        inner = _dial(other) if other else self._dial_inside(number)
+        return Splice(caller.socket, inner, caller.hello, left, answered)
 
     def _dial_inside(self, number: str) -> socket.socket:
         inner = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)

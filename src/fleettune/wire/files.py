@@ -3,6 +3,7 @@
 import ctypes
 import fcntl
 import os
+import ssl
 from contextlib import suppress
 from pathlib import Path
 
@@ -63,3 +64,10 @@ def memory_file(name: str) -> int:
     if (descriptor := int(ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC))) < 0:
         raise OSError(code := ctypes.get_errno(), os.strerror(code))
     return descriptor
+
+
+def load_key(tls: ssl.SSLContext, key_and_certificate_pem: bytes) -> None:
+    """`ssl` reads a key only from a path, so this gives it one that is on no disk."""
+    with os.fdopen(memory_file("key"), "wb", buffering=0) as file:
+        file.write(key_and_certificate_pem)
+        tls.load_cert_chain(f"/proc/self/fd/{file.fileno()}")

@@ -1,6 +1,5 @@
 """The calling end: a device's connections to servers, over gRPC with mutual TLS."""
 
-import os
 import random
 import ssl
 import time
@@ -14,7 +13,7 @@ from google.protobuf.message import DecodeError
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import LISTEN, LOCATE, MEASURE, OPEN, Call, Reply, Request
 from fleettune.wire.connection import DOUBT_S, SILENCE_S, Connection, Response, Silence
-from fleettune.wire.files import memory_file
+from fleettune.wire.files import load_key
 from fleettune.wire.identity import Credentials, dns_name
 from fleettune.wire.refusals import Crowded, Misconfigured, Reason, Refused, TryAgain, Unresponsive
 from fleettune.wire.traffic import Traffic
@@ -175,7 +174,5 @@ def _tls_context(credentials: Credentials) -> ssl.SSLContext:
     tls.minimum_version = ssl.TLSVersion.TLSv1_3
     tls.set_alpn_protocols(["h2", credentials.knock] if credentials.key_pem else ["h2"])
     if credentials.key_pem:
-        with os.fdopen(memory_file("key"), "wb", buffering=0) as file:  # `ssl` reads a key only from a path
-            file.write(credentials.key_pem + credentials.certificate_pem)
-            tls.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
+        load_key(tls, credentials.key_pem + credentials.certificate_pem)
     return tls

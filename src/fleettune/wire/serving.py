@@ -12,12 +12,14 @@ import grpc
 from google.protobuf.message import DecodeError
 
 from fleettune.wire import meters
+from fleettune.wire.answering import answering_lines
 from fleettune.wire.caller import identify
 from fleettune.wire.calls import SLOWEST_BYTES_PER_S, UPLOADS, Call
 from fleettune.wire.door import Door
 from fleettune.wire.identity import Credentials
 from fleettune.wire.lobby import ROOM
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
+from fleettune.wire.streams import Terms
 
 log = logging.getLogger(__name__)
 # gRPC logs a traceback for each caller that hangs up with its reply half sent, which any device can do at will.
@@ -26,6 +28,7 @@ logging.getLogger("grpc._cython.cygrpc").addFilter(lambda record: "ExecuteBatchE
 Handler = Callable[[str, Any], Awaitable[Any]]
 """Takes the calling device's name and its request, and returns the reply."""
 Handlers = Mapping[Call, Handler]
+Answerers = Mapping[Call, Callable[..., Awaitable[bytes]]]
 
 Admission = Callable[[str, Call], AbstractAsyncContextManager[object]]
 """Entered before a request is read and left after it is answered. It may wait, refuse or say "try again"."""
@@ -66,23 +69,7 @@ async def serving(
     may_be_proxied: bool = True,
     free: Callable[[], int] | None = None,
 ) -> AsyncIterator[Door]:
-    server = grpc.aio.server(
-        options=[
-            ("grpc.max_receive_message_length", limits.request_bytes),
-            ("grpc.compression_enabled_algorithms_bitset", 1),
-            ("grpc.max_concurrent_streams", CALLS_AT_ONCE),
-            ("grpc.max_connection_idle_ms", round(limits.idle_s * 1000)),
-            ("grpc.server_handshake_timeout_ms", 30_000),
-            ("grpc.server.max_pending_requests", 50_000),
-            ("grpc.server.max_pending_requests_hard_limit", 60_000),
-            ("grpc.http2.bdp_probe", 0),
-            ("grpc.http2.lookahead_bytes", UNREAD_BYTES),
-            ("grpc.http2.min_ping_interval_without_data_ms", 1000),  # a waiting device asks for a sign of life
-        ]
-    )
-    tls = grpc.ssl_server_credentials(
-        [(credentials.key_pem, credentials.certificate_pem)], credentials.devices_ca_pem, require_client_auth=True
-    )
+    """Answers devices. A split server does without grpcio, since its work is mostly to move large messages."""
     calling: dict[str, set[asyncio.Task[Any]]] = {}
 
     def admit_few(device: str, call: Call) -> AbstractAsyncContextManager[object]:
@@ -115,8 +102,46 @@ async def serving(
         free=free,
         handshakes=limits.handshakes,
     )
-    async with _started(server, listen, tls, handlers, admit_few, limits, door):
+    answerers = {call: _answerer(call, handler, admit_few, limits, door) for call, handler in handlers.items()}
+    start = _started_on_the_loop if credentials.role == "split" else _started_in_grpcio
+    async with start(listen, credentials, answerers, limits, door):
         yield door
+
+
+def _started_on_the_loop(
+    listen: str, credentials: Credentials, answerers: Answerers, limits: Limits, door: Door
+) -> AbstractAsyncContextManager[None]:
+    terms = Terms(
+        answerers={call.path: answerer for call, answerer in answerers.items()},
+        request_bytes=limits.request_bytes,
+        unread_bytes=UNREAD_BYTES,
+        streams=CALLS_AT_ONCE,
+        idle_s=limits.idle_s,
+    )
+    return answering_lines(listen, credentials, terms, door)
+
+
+def _started_in_grpcio(
+    listen: str, credentials: Credentials, answerers: Answerers, limits: Limits, door: Door
+) -> AbstractAsyncContextManager[None]:
+    server = grpc.aio.server(
+        options=[
+            ("grpc.max_receive_message_length", limits.request_bytes),
+            ("grpc.compression_enabled_algorithms_bitset", 1),
+            ("grpc.max_concurrent_streams", CALLS_AT_ONCE),
+            ("grpc.max_connection_idle_ms", round(limits.idle_s * 1000)),
+            ("grpc.server_handshake_timeout_ms", 30_000),
+            ("grpc.server.max_pending_requests", 50_000),
+            ("grpc.server.max_pending_requests_hard_limit", 60_000),
+            ("grpc.http2.bdp_probe", 0),
+            ("grpc.http2.lookahead_bytes", UNREAD_BYTES),
+            ("grpc.http2.min_ping_interval_without_data_ms", 1000),  # a waiting device asks for a sign of life
+        ]
+    )
+    tls = grpc.ssl_server_credentials(
+        [(credentials.key_pem, credentials.certificate_pem)], credentials.devices_ca_pem, require_client_auth=True
+    )
+    return _started(server, listen, tls, answerers, door)
 
 
 @asynccontextmanager
@@ -140,23 +165,21 @@ async def serving_strangers(
     )
     tls = grpc.ssl_server_credentials([(credentials.key_pem, credentials.certificate_pem)])
     door = Door(limits.connections, lobby=limits.lobby, may_be_proxied=may_be_proxied)
-    async with _started(server, listen, tls, handlers, lambda device, call: nullcontext(), limits, door):
+    answerers = {
+        call: _answerer(call, handler, lambda device, call: nullcontext(), limits, door)
+        for call, handler in handlers.items()
+    }
+    async with _started(server, listen, tls, answerers, door):
         yield
 
 
 @asynccontextmanager
 async def _started(
-    server: grpc.aio.Server,
-    listen: str,
-    tls: grpc.ServerCredentials,
-    handlers: Handlers,
-    admit: Admission,
-    limits: Limits,
-    door: Door,
+    server: grpc.aio.Server, listen: str, tls: grpc.ServerCredentials, answerers: Answerers, door: Door
 ) -> AsyncIterator[None]:
-    for call, handler in handlers.items():
+    for call, answerer in answerers.items():
         # On the wire a stream of one request is a unary call. Served as a stream, it is read only when asked for.
-        method: Any = grpc.stream_unary_rpc_method_handler(_answerer(call, handler, admit, limits, door))
+        method: Any = grpc.stream_unary_rpc_method_handler(answerer)
         server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler(call.service, {call.name: method})])
     async with listening(server, listen, tls, door):
         yield
