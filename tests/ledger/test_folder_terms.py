@@ -2,6 +2,7 @@
 
 import pytest
 
+from fleettune.ledger import folder_terms
 from fleettune.ledger import records as r
 from fleettune.ledger.folder_terms import FENCED
 from fleettune.ledger.rules import Rejected, apply
@@ -59,3 +60,11 @@ def test_an_earlier_start_cannot_report_and_a_restore_forgets_which_start_is_the
     assert (report(1), report(2)) == (FENCED, None)
     write(state, r.Restored(epoch=1))
     assert report(3) is None
+
+
+def test_a_serial_has_one_name_as_it_is_moved_and_replaced(state):
+    start(state, 1, 0, serial="a")
+    folder_terms.give_serial(state, "other", "b")
+    folder_terms.give_serial(state, "other", "a")
+    assert state.serials == {"a": "other"}
+    assert (state.devices["van"].serial, state.devices["other"].serial) == ("", "a")

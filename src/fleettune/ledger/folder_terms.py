@@ -23,7 +23,8 @@ def take(state: State, record: FolderTerm) -> str | None:
     if record.former and device.folder_term not in (0, record.former):  # this is no restart of the folder that had it
         _fence(device, device.folder_term)
     device.folder_term = record.term
-    device.serial = device.serial or record.serial
+    if record.serial:
+        give_serial(state, record.device, record.serial)
     return None
 
 
@@ -57,7 +58,7 @@ def is_superseded(device: Device, term: int) -> bool:
 
 
 def name_with_serial(state: State, serial: str) -> str | None:
-    return next((name for name, device in state.devices.items() if device.serial == serial), None) if serial else None
+    return state.serials.get(serial)
 
 
 def has_trained_with_no_serial(state: State, depot: str) -> bool:
@@ -70,7 +71,8 @@ def give_serial(state: State, name: str, serial: str) -> None:
     """A serial belongs to one name. The operator moves it by giving that machine a token for another."""
     if owner := name_with_serial(state, serial):
         state.devices[owner].serial = ""
-    state.devices[name].serial = serial
+    state.serials.pop(state.devices[name].serial, None)
+    state.devices[name].serial, state.serials[serial] = serial, name
 
 
 def forget(device: Device) -> None:

@@ -429,6 +429,8 @@ class State(Struct):
     """Each cluster's, for the latest rounds before this one that had any."""
     from_round: int = 0
     """As the latest rebase that had examples trained again gave it. Those of earlier rounds stay untrained."""
+    serials: dict[str, str] = {}
+    """The name of the device that has each `serial`, so that no join looks through the fleet for it."""
 
     def has_replaced(self, coordinator: str, term: ServerTerm) -> bool:
         return term.machine < self.coordinators.get(coordinator, 0)
