@@ -179,4 +179,7 @@ class Placing:
         return None
 
     def _under(self, ticket: pb.Sealed, examples: Sequence[Tokens]) -> list[float]:
-        return losses_under(self._link, self._base, ticket, examples, self._token_limit - 1, known=self._known)[0]
+        try:
+            return losses_under(self._link, self._base, ticket, examples, self._token_limit - 1, known=self._known)[0]
+        finally:
+            self._link.hang_up("split")

@@ -147,14 +147,13 @@ class Device:
                     raise
                 log.warning("Round %d: beginning again, since %s.", self._night, refusal.why)
                 self.progress = None
+            finally:
+                self._link.hang_up()
 
     def _obey_without_room(self) -> None:
-        try:
-            self._servers.rest(0)  # the night is tried again and again, and each try's calls count against the cap
-            with suppress(OSError, UserError), self._disk.erasing_if_revoked():
-                self._adopting.obey_without_room(self._given_base or BaseModel(self._disk.model))
-        finally:
-            self._link.hang_up()
+        self._servers.rest(0)  # the night is tried again and again, and each try's calls count against the cap
+        with suppress(OSError, UserError), self._disk.erasing_if_revoked():
+            self._adopting.obey_without_room(self._given_base or BaseModel(self._disk.model))
 
     def _take_part(self, after: int, is_again: bool = False) -> int:
         self._settle()  # a disk that is still full fails here, before it has cost the link a leg
@@ -188,8 +187,7 @@ class Device:
                 self._notes.capped = min(self._night, self._limits.spending[0]), self._limits.bytes_a_night
             log.warning("Round %d: stopped with %d examples saved: %s.", self._night, self._saved, refusal.why)
             why = refusal.reason
-        finally:
-            self._link.hang_up()
+        self._link.hang_up("aggregator")  # the coordinator's line stays, for standing by and for voting
         self._settle()
         self._disk.record(self._night, "finished", why=why, **self._limits.traffic.report())
         if why not in set(Reason):
@@ -198,7 +196,6 @@ class Device:
             try:
                 self._adopting.measure(self._night, self._base, self._token_limit)
             finally:
-                self._link.hang_up()
                 self._settle()
             self._disk.record(self._night, "rested", **self._limits.traffic.report())
         if epoch > self._notes.epoch:  # only now, so that a night which fails is tried again in the restored round
@@ -212,7 +209,6 @@ class Device:
         try:
             self._legs.stand_by(request, self._base)
         finally:
-            self._link.hang_up()
             self._settle()
 
     def morning(self, in_turn: bool = True) -> bool:
