@@ -9,6 +9,7 @@ import pytest
 from fleettune.coordinator.admission import companions
 from fleettune.coordinator.admission.check_in import CheckInService
 from fleettune.coordinator.admission.legs import MOST_HASTE
+from fleettune.coordinator.admission.opening import REPEATS_PER_S, Opener
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.catch_up import LedgerCatchUp
@@ -87,6 +88,11 @@ async def test_calls_grow_rarer_while_the_fleet_is_awaited_since_they_count_agai
     coordinator.now = 1.5 * Settings.idle_call_s
     coordinator._view.census = FleetCensus.of(coordinator.state)
     assert (await coordinator.call("small")).call_again_s == pytest.approx(coordinator.now / 10)
+
+
+async def test_a_large_fleet_that_waits_for_its_roll_call_leaves_the_coordinators_to_those_yet_to_call():
+    view = Mock(census=FleetCensus(reported=20_000), ledger=Mock(state=Script().state, now=lambda: 10.0))
+    assert 20_000 / Opener(view, Settings()).again_s() <= REPEATS_PER_S
 
 
 async def test_a_large_cluster_waits_only_for_half_of_the_fleet():

@@ -194,6 +194,11 @@ async def test_a_device_that_may_vote_is_back_in_time_for_a_round_that_is_closed
     assert retry_after_s(voter) < CALL_S < retry_after_s(other)
 
 
+def test_a_large_crowd_comes_back_only_twice_as_fast_as_legs_start_until_its_work_runs_out():
+    assert legs.longest_away_s(90_000, 60, 3600, 10_000, 1, work_s=8000) == 90_000 / 60
+    assert legs.longest_away_s(90_000, 60, 3600, 10_000, 1, work_s=3000) == 3000 / 4
+
+
 def test_ten_times_the_devices_call_no_more_often_in_all():
     for elapsed_s in 1, 3600:
         large, vast = (legs.longest_away_s(devices, 80, elapsed_s, 14_400, 1) for devices in (40_000, 400_000))

@@ -133,8 +133,9 @@ class FleetView:
 
     def _count(self) -> None:
         """Takes a census if there is news, but spends a fiftieth of the time at most, whatever the fleet's size."""
-        started, state = time.thread_time(), self.ledger.state
+        state = self.ledger.state
         if state.sequence != self._counted and time.monotonic() >= self._count_again_at:
+            started = time.thread_time()  # a system call, which most callers are spared
             self.census, self._counted = FleetCensus.of(state, self.census), state.sequence
             self._count_revocations()
             self._count_again_at = time.monotonic() + 50 * (time.thread_time() - started)

@@ -248,8 +248,7 @@ class CheckInService:
                 why = self._view.trouble or WAITS_FOR_COMPANY
                 return call_again(0.0 if is_held else HOLD_S, why, may_rehearse=True)
             if not await self._opener.open(waiting.cluster, device):  # only now, so that it counts a quorum at least
-                again_s = max(clustering.STRAY_WAIT_S, (self._ledger.now() - self._ledger.state.round.opened_at) / 10)
-                return call_again(again_s, "its cluster's devices are being counted")
+                return call_again(self._opener.again_s(), "its cluster's devices are being counted")
             waiting = self._waiting(waiting.name, device, waiting.cluster, waiting.request)  # by the latest count
             waiting.admission = admission
             return await self._hold(waiting, CHECK_IN_HOLD_S - (self._ledger.now() - started))

@@ -14,7 +14,8 @@ PASSES_A_CORE = 0.15
 RESERVE = 0.25
 """The share of an allowance that is kept for lost legs, for rehearsal and for examples that come later."""
 SPARE_LEGS = 2
-LONGEST_AWAY_S = 240.0
+LONGEST_AWAY_S, SMALL_CROWD = 240.0, 5000
+"""More devices than that stay away for longer, so that they call no more often in all: journal/cheap-devices.md."""
 LAST_CALLS_PER_S = 100
 """As a window ends, no more devices than this come back for a leg that few can get. Voters must get through."""
 MAX_RETRY_SPEEDUP = 8
@@ -107,12 +108,16 @@ def haste(urgency: float, usual_left: float) -> float:
     return min(max(urgency / max(usual_left, 1.0), 1 / MOST_HASTE), MOST_HASTE)
 
 
-def longest_away_s(waiting: int, legs_per_s: float, elapsed_s: float, left_s: float, size: float) -> float:
+def longest_away_s(
+    waiting: int, legs_per_s: float, elapsed_s: float, left_s: float, size: float, work_s: float = math.inf
+) -> float:
     """Devices that are sent away for a random part of this come back twice as fast as legs have been starting.
 
     One that is `size` times as urgent as is usual returns that much sooner, or the night would end waiting for it.
+    A large crowd also returns sooner as the window's `left_s` or the `work_s` of all its examples runs out.
     """
-    patience_s = min(5 + elapsed_s, LONGEST_AWAY_S) * crowding(waiting)
+    patience_s = min(5 + elapsed_s, LONGEST_AWAY_S) * max(1.0, waiting / SMALL_CROWD)
     in_time_s = max(left_s / 4, 2 * waiting / LAST_CALLS_PER_S)
-    spread_s = min(waiting / max(legs_per_s, 1e-9), patience_s, in_time_s)
+    together_s = max(work_s / 4, LONGEST_AWAY_S * crowding(waiting))
+    spread_s = min(waiting / max(legs_per_s, 1e-9), patience_s, in_time_s, together_s)
     return max(spread_s, 0.0) / min(max(size, 1.0), MAX_RETRY_SPEEDUP)

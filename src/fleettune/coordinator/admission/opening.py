@@ -3,13 +3,16 @@
 import asyncio
 from contextlib import suppress
 
-from fleettune.coordinator.clusters.clustering import LONGEST_STRAY_WAIT_S
+from fleettune.coordinator.clusters.clustering import LONGEST_STRAY_WAIT_S, STRAY_WAIT_S
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.records import RollCall
 from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable
+
+REPEATS_PER_S = 500
+"""The most calls of all those who wait for a roll call. More would keep out the first calls for which it waits."""
 
 
 class Opener:
@@ -26,6 +29,11 @@ class Opener:
                 with suppress(StoreUnavailable):
                     await self._ledger.propose(RollCall(cluster, state.round.number))
         return bool(own.allowance)
+
+    def again_s(self) -> float:
+        """Returns when a device that waits for the roll call should call again."""
+        elapsed_s = self._ledger.now() - self._ledger.state.round.opened_at
+        return max(STRAY_WAIT_S, elapsed_s / 10, self._view.census.reported / REPEATS_PER_S)
 
     def _is_due(self, cluster: str, caller: Device) -> bool:
         """Absent devices have until they should have heard of the round, and callers a little longer to choose.

@@ -70,7 +70,7 @@ class Scheduler:
     async def run(self) -> NoReturn:
         state, grouping = self._ledger.state, 0
         while True:
-            started, now = time.perf_counter(), self._ledger.now()
+            started, now = time.thread_time(), self._ledger.now()
             if state.grouping != grouping or not state.round.open or now >= state.round.last_call:
                 grouping = state.grouping
                 is_over = not state.round.open or now >= state.round.last_call
@@ -83,7 +83,7 @@ class Scheduler:
             placements = list(place(self._admissible(), room, workers, self.vacancies.unreached))
             for waiting, _ in placements:
                 self._queue.leave(waiting)
-            resting = asyncio.sleep(max(EVERY_S, 30 * (time.perf_counter() - started)))
+            resting = asyncio.sleep(max(EVERY_S, 30 * (time.thread_time() - started)))
             await asyncio.gather(resting, *(self._assign(waiting, servers[name]) for waiting, name in placements))
 
     def _admissible(self) -> Sequence[WaitingDevice]:
@@ -95,9 +95,16 @@ class Scheduler:
         """How long a device that finds the queue full should stay away."""
         census, state, now = self._view.census, self._ledger.state, self._ledger.now()
         elapsed_s, left_s = now - state.round.opened_at, state.round.last_call - now
-        mean = sum(census.remaining(state, name) for name in state.centres) / max(census.unfinished, 1)
-        legs_per_s, size = self.vacancies.legs_tonight / max(elapsed_s, 1.0), waiting.urgency / max(mean, 1.0)
-        away_s = legs.longest_away_s(census.unfinished - len(state.legs), legs_per_s, elapsed_s, left_s, size)
+        remaining = sum(census.remaining(state, name) for name in state.centres)
+        trained = sum(cluster.trained for cluster in state.clusters.values())
+        away_s = legs.longest_away_s(
+            waiting=census.unfinished - len(state.legs),
+            legs_per_s=self.vacancies.legs_tonight / max(elapsed_s, 1.0),
+            elapsed_s=elapsed_s,
+            left_s=left_s,
+            size=waiting.urgency / max(remaining / max(census.unfinished, 1), 1.0),
+            work_s=elapsed_s * remaining / max(trained, 1),
+        )
         if any(may_be_asked(state, waiting.name, cluster) for cluster in state.clusters.values()):
             away_s = min(away_s, VOTERS_AWAY_S)
         return 1 + random.uniform(0, away_s)
