@@ -70,11 +70,14 @@ TINY = {
     "control_plane.every_device": Tiny("", "measure = lambda _, whole=measure: whole(100)"),
     "control_plane.flood": Tiny("4", ONE_FLOOD),
     "control_plane.jam": Tiny("8 --share=1"),
+    "control_plane.overload": Tiny("8"),
     "control_plane.status": Tiny("--devices=100 --records-a-second=200"),
     "control_plane.ten_times": Tiny(
         "--devices=100 --coordinators=1 --processes=1 --seconds=2", "LINE_S = AFTERWARDS_S = 1"
     ),
     "control_plane.thousand_servers": Tiny("2"),
+    "control_plane.votes": Tiny("--tasks=2 --voters=3"),
+    "control_plane.waiting": Tiny("--devices=400 --slots=40 --examples-per-s=4000 --coordinators=1"),
     "control_plane.year": Tiny("--devices=100 --nights=2 --stored=2 --cycles=1"),
     "data.chat_templates": Tiny("{inputs}"),
     "data.device_memory": Tiny("--model={model} --tokens=60 --examples=4"),
@@ -158,6 +161,7 @@ TINY = {
 ONLY_IMPORTED = {
     "control_plane.callers": "ten_times runs it",
     "control_plane.crowd": "flood runs it",
+    "control_plane.lean": "overload runs it",
     "deployment.arm": "it installs a whole system, as root",
     "deployment.image": "it installs a whole system, as root",
     "deployment.proxy": "it mounts over /etc/hosts, as root",

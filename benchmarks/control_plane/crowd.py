@@ -13,19 +13,23 @@ from functools import cache, partial
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import uvloop
 
-from fleettune.model.codec import Codec
+from fleettune.device.servers import CROWD_HEAD_START, pause_s
+from fleettune.model.codec import Codec, encode
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.connection import SILENCE_S
 from fleettune.wire.identity import Authority
-from tests.support.light import Light, Line, check_in, made_up_half
+from fleettune.wire.refusals import Refused, TryAgain
+from tests.support.light import ANSWER, Light, Line, check_in, made_up_half
 from tests.support.rig import Rig
 
 PROCESSES = 4
 RECEIPTS = "receipts"
+MEASURED_POSITIONS, MEASURED_TOGETHER = 40, 4
 
 _dialling = asyncio.Semaphore(32)
 """A handshake costs the client as much as the server. With too many begun, the client would be what is measured."""
@@ -145,7 +149,53 @@ async def fetch(device: Light, deployment: Deployment, tally: Counter, delay_s: 
         await device.rest(hello.call_again_s)
 
 
-DEEDS = {deed.__name__: deed for deed in (call_once, train, barge, report, hand_in, fetch)}
+@cache
+def _activations(positions: int, width: int) -> bytes:
+    return encode(np.random.default_rng(0).uniform(-1, 1, (positions, width)).astype(np.float32), Codec.INT8)
+
+
+async def _measure(device: Light, sealed: pb.Sealed, examples: int, width: int) -> None:
+    """Under the night's last version and the base model, as on a first night."""
+    ticket = pb.EvaluationTicket.FromString(sealed.body)
+    ask = partial(device.call, ticket.server_address)
+    for version in ticket.versions[0].number, ticket.versions[-1].number:
+        await ask(calls.EVALUATE, pb.EvaluateRequest(ticket=sealed, version=version, examples=examples))
+        for first in range(0, examples, MEASURED_TOGETHER):
+            count = min(MEASURED_TOGETHER, examples - first)
+            layout = {"lengths": [MEASURED_POSITIONS] * count, "answers": [ANSWER] * count}
+            hidden = _activations(count * MEASURED_POSITIONS, width)
+            await ask(calls.PREDICT, pb.PredictRequest(version=version, hidden=hidden, **layout))
+
+
+async def vote(
+    device: Light, deployment: Deployment, tally: Counter, delay_s: float, examples: int, width: int
+) -> None:
+    """Finds the night's last version better than the base model on each of its examples."""
+    ask, failures = partial(device.insist, [device.coordinator], calls.MEASURE), 0
+    await asyncio.sleep(delay_s)
+    while (reply := await ask(pb.MeasureRequest(round=1))).WhichOneof("answer"):
+        if reply.HasField("call_again_s"):
+            await device.rest(reply.call_again_s)
+            continue
+        tally["tickets"] += 1
+        try:
+            await _measure(device, reply.ticket, examples, width)
+        except (Refused, TryAgain):
+            tally["turned_away"] += 1
+            device.hang_up("split")
+            await device.rest(pause_s(CROWD_HEAD_START + failures))
+            failures += 1
+            continue
+        device.hang_up("split")
+        found = {"losses": [1] * examples, "released_losses": [2] * examples, "base_losses": [2] * examples}
+        version = pb.EvaluationTicket.FromString(reply.ticket.body).versions[0].number
+        about = {"cluster": reply.cluster, "version": version, "nights": [1] * examples, "tokens": [ANSWER] * examples}
+        await ask(pb.MeasureRequest(round=1, **about, **found))
+        break
+    device.hang_up()
+
+
+DEEDS = {deed.__name__: deed for deed in (call_once, train, barge, report, hand_in, fetch, vote)}
 
 
 async def _share(file: str, share: int, count: int, deed: str, how: dict) -> None:
