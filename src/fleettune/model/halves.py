@@ -3,6 +3,8 @@
 A half that need not be `exact` multiplies in int8, if its processor gains by that. Each half decides for itself.
 """
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from fleettune.model import kernels
@@ -15,6 +17,8 @@ from fleettune.model.layer import Graph
 from fleettune.model.prediction import MeanRow, Prediction, Summary
 from fleettune.model.projection import Start
 from fleettune.model.stack import Stack
+
+_ROWS_AT_ONCE = 128
 
 
 class DeviceHalf:
@@ -81,24 +85,27 @@ class DeviceHalf:
 def gradient_at_the_head(base: BaseModel, batch: Batch, summary: Summary, hidden_AD: Floats | None = None) -> Floats:
     """The gradient at the head's input, of the summed loss over the answer positions' count, which a server knows.
 
-    Only a model with a `logit_cap` needs that input. A shortlist's rows are read one for each position at a time, so
-    they take no more memory than the labels' do.
+    Only a model with a `logit_cap` needs that input. A shortlist's rows are read a few for each position at a time, so
+    in a long pass they take no more memory than the labels' do.
     """
 
-    def rows_of(tokens_A: Indices) -> Floats:
-        if not base.config.logit_cap:
-            return base.head.rows(tokens_A)
-        assert hidden_AD is not None
-        return base.logits_of(tokens_A, hidden_AD)[1]
+    def rows_of(tokens_KA: Indices) -> Iterator[Floats]:
+        if base.config.logit_cap:
+            assert hidden_AD is not None
+            yield from (base.logits_of(tokens_A, hidden_AD)[1] for tokens_A in tokens_KA)
+            return
+        at_once = max(1, _ROWS_AT_ONCE // tokens_KA.shape[1])
+        for first in range(0, len(tokens_KA), at_once):
+            some_KA = tokens_KA[first : first + at_once]
+            yield from base.head.rows(some_KA.ravel()).reshape(*some_KA.shape, -1)
 
-    label_rows_AD = rows_of(batch.labels_A)
+    [label_rows_AD] = rows_of(batch.labels_A[None])
     if isinstance(summary, MeanRow):
         errors_AD = summary.mean_row_AD - label_rows_AD
     else:
         base.head.ask_for(summary.tokens_AK)
         errors_AD = np.zeros_like(label_rows_AD)
-        for tokens_A, weights_A in zip(summary.tokens_AK.T, summary.weights_AK.T, strict=True):
-            rows_AD = rows_of(tokens_A)
+        for rows_AD, weights_A in zip(rows_of(summary.tokens_AK.T), summary.weights_AK.T, strict=True):
             rows_AD -= label_rows_AD  # before weighing, so that a sure and right prediction cancels exactly
             rows_AD *= weights_A[:, None]
             errors_AD += rows_AD

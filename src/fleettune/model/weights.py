@@ -75,7 +75,7 @@ class Weight:
         if is_kept(self.shape):
             return self.values[ids]
         distinct, places = np.unique(ids, return_inverse=True)
-        return self._gather([(int(row), 1) for row in distinct])[places]
+        return self._gather([(row, 1) for row in distinct.tolist()])[places]
 
     def ask_for(self, ids: Indices) -> None:
         """Has the disk begin to read all these rows at once, where `rows` would wait for each in turn."""
@@ -98,15 +98,17 @@ class Weight:
 
     def _gather(self, runs: list[tuple[int, int]]) -> Floats:
         stored = np.empty((sum(count for _, count in runs), *self.shape[1:]), self.stored_as)
-        row_bytes, filled = stored[:1].nbytes, 0
-        with self.path.open("rb") as file:
+        row_bytes, unfilled = stored[:1].nbytes, stored.reshape(-1).view(np.uint8).data
+        with self.path.open("rb", buffering=0) as file:
             for first, count in runs:
                 if not 0 <= first <= self.shape[0] - count:
                     raise IndexError(f"row {first} of {self.shape[0]}")
                 file.seek(self.offset + first * row_bytes)
-                if file.readinto(stored[filled : filled + count].data) != count * row_bytes:
-                    raise UserError(f"{self.path} is cut short: download it again.")
-                filled += count
+                run, unfilled = unfilled[: count * row_bytes], unfilled[count * row_bytes :]
+                while run:
+                    if not (read := file.readinto(run)):
+                        raise UserError(f"{self.path} is cut short: download it again.")
+                    run = run[read:]
         return widen(stored)
 
 
