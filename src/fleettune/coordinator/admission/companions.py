@@ -24,6 +24,8 @@ from fleettune.wire.refusals import WANT_OF_COMPANY, Refused
 
 HOLD_S, LOOK_EVERY_S = 3.0, 0.05
 """A call is held for so long, so that its device starts as soon as there is company, or a need for it."""
+QUIET_LOOKS = 20
+"""While no rehearsal is wanted, each of the reserve is considered again only after so many looks."""
 SAY_EVERY_S = HERE_S / 3
 STANDS_BY = "other devices may yet need its company"
 
@@ -36,6 +38,7 @@ class Companions:
     def __init__(self, view: FleetView, planner: Planner, settings: Settings) -> None:
         self._view, self._ledger, self._planner, self._settings = view, view.ledger, planner, settings
         self._limiter = RateLimiter(burst=8, every_s=HOLD_S)
+        self._watches: dict[str, asyncio.Task[None]] = {}
 
     async def admit(
         self, name: str, cluster: str, can_put_off: bool = False, is_held: bool = True
@@ -100,12 +103,27 @@ class Companions:
         device = self._ledger.state.devices[name]
         if has_had_a_turn := device.leg is not None:
             await self._record_waiting(name)
-        with self._view.holds.take(name) as is_held:
-            for _ in _looks(is_held):
-                if answer := self._summon(name, request, has_had_a_turn):
-                    return answer
-                await asyncio.sleep(LOOK_EVERY_S)
+        with self._view.holds.take(name) as is_held, suppress(TimeoutError):
+            async with asyncio.timeout(HOLD_S if is_held else 0):
+                while True:
+                    if answer := self._summon(name, request, has_had_a_turn):
+                        return answer
+                    news = [self._news_of(cluster) for cluster in self._may_rehearse(name, request)]
+                    await asyncio.wait(news, return_when=asyncio.FIRST_COMPLETED)
         return call_again(0.0 if is_held else HOLD_S, STANDS_BY)
+
+    def _news_of(self, cluster: str) -> asyncio.Task[None]:
+        """Returns a task, which all of a cluster's reserve share, that ends once they may be wanted or in a while."""
+        if cluster not in self._watches or self._watches[cluster].done():
+            self._watches[cluster] = asyncio.create_task(self._watch(cluster))
+        return self._watches[cluster]
+
+    async def _watch(self, cluster: str) -> None:
+        for _ in range(QUIET_LOOKS):
+            await asyncio.sleep(LOOK_EVERY_S)
+            counted = self._view.company(cluster)
+            if not self._ledger.state.round.open or (counted and counted.wants_rehearsal(self._view.slots)):
+                return
 
     def _summon(
         self, name: str, request: pb.CheckInRequest, has_had_a_turn: bool
