@@ -21,7 +21,7 @@ LONGEST_STALL_S = 1000
 @pytest.fixture(autouse=True)
 def steady_and_quick(monkeypatch):
     monkeypatch.setattr("fleettune.coordinator.admission.scheduler.random", random.Random(0))
-    monkeypatch.setattr("fleettune.coordinator.admission.scheduler.time", Mock(perf_counter=float))
+    monkeypatch.setattr("fleettune.coordinator.admission.scheduler.time", Mock(thread_time=float))
     monkeypatch.setattr("fleettune.coordinator.admission.scheduler.EVERY_S", 0.5)
     monkeypatch.setattr("fleettune.coordinator.admission.companions.LOOK_EVERY_S", 1.0)
 

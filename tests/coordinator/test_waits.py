@@ -13,7 +13,7 @@ from tests.support.simulation.clock import in_simulated_time
 @pytest.fixture(autouse=True)
 def steady_scheduler(monkeypatch):
     monkeypatch.setattr("fleettune.coordinator.admission.scheduler.random", random.Random(0))
-    monkeypatch.setattr("fleettune.coordinator.admission.scheduler.time", Mock(perf_counter=float))
+    monkeypatch.setattr("fleettune.coordinator.admission.scheduler.time", Mock(thread_time=float))
 
 
 @pytest.mark.parametrize("seed", range(40))
