@@ -28,14 +28,19 @@ ADAPTER = random_adapter(BASE.config, 4)
 
 @pytest.fixture
 def state(tmp_path, monkeypatch):
-    export_peft(ADAPTER, BASE.config, own := tmp_path / "adapters" / f"c1.{'a' * 16}")
-    facts = Facts("c1", 5, identity_of(BASE), "a" * 64, 0, sha256_of(own / WEIGHTS_FILE).hex())
+    return device_state(tmp_path, monkeypatch, BASE, ADAPTER)
+
+
+def device_state(tmp_path, monkeypatch, base: BaseModel, adapter):
+    """The state folder of a device that has trained, and has fetched that adapter."""
+    export_peft(adapter, base.config, own := tmp_path / "adapters" / f"c1.{'a' * 16}")
+    facts = Facts("c1", 5, identity_of(base), "a" * 64, 0, sha256_of(own / WEIGHTS_FILE).hex())
     (own / FACTS_FILE).write_text(json.dumps(facts._asdict()))
     own.with_name("c1").symlink_to(own.name)
     (tmp_path / "adapter").symlink_to("adapters/c1")
     (tmp_path / "model").mkdir()
-    shutil.copy(SMALL_MODEL / "config.json", tmp_path / "model")
-    parts, chat = parts_of(SMALL_MODEL), open_tokenizer(SMALL_MODEL)[1]
+    shutil.copy(base.folder / "config.json", tmp_path / "model")
+    parts, chat = parts_of(base.folder), open_tokenizer(base.folder)[1]
     servers = Mock(
         catalogue=lambda: Mock(hashes=[each.sha256 for each in parts], sizes=[each.size for each in parts], chat=chat),
         fetch=lambda request: Mock(data=parts[request.part].read(request.offset, 1 << 20)),

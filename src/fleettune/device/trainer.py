@@ -15,6 +15,7 @@ from typing import Any, Self, get_args
 
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.announcing import OnRelease
+from fleettune.device.asking_memory import note_limit
 from fleettune.device.disk import Disk, forget_examples
 from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.progress import Progress, none_of, summed
@@ -110,6 +111,7 @@ class Trainer:
                     claim(self._folder, TRAINING_LOCK_FILE).close()
                 (disk := Disk(self._folder)).prepare()
                 disk.note_own_rules(self._replace)  # `fetch` does not know them, and may come before any training
+                note_limit(self._folder, memory_mb)
                 if gguf:
                     AdapterFolder(self._folder).want_gguf()
                 self._start_as(self._identify())

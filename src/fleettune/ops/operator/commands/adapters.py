@@ -317,6 +317,12 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
 # Asks as plain examples were trained. No gain was measured, and it has no journal entry. Off, since conversations are
 # trained with the template. Give it for a task of prompts and completions.
 @click.option("--plain", is_flag=True, help="Without the chat template, for plain prompts and completions.")
+@click.option(
+    "--memory-mb",
+    type=click.IntRange(min=1),
+    metavar="MB",
+    help="With --state: for the whole process.  [default: the device's]",
+)
 @deployment_option
 def ask(
     tasks: tuple[str, ...],
@@ -325,6 +331,7 @@ def ask(
     number: int | None,
     tokens: int,
     plain: bool,
+    memory_mb: int | None,
     deployment_file: Path,
 ) -> None:
     """Print the released adapter's answer to a QUESTION, worked out on this machine."""
@@ -336,7 +343,11 @@ def ask(
         if number is not None:
             raise UserError("A device has one version of each task: leave out --version.")
         logging.basicConfig(level=logging.INFO, format="%(message)s")
-        return click.echo(escaped(asking.ask(state, question, task, most_tokens=tokens, plain=plain)))
+        return click.echo(
+            escaped(asking.ask(state, question, task, most_tokens=tokens, plain=plain, memory_mb=memory_mb))
+        )
+    if memory_mb:
+        raise UserError("--memory-mb is for a device: give --state, or leave it out.")
     if not deployment_file.exists():
         raise UserError(f"There is no {deployment_file}: give --cluster FILE, or on a device --state FOLDER.")
     from fleettune.ops.operator import session, versions
