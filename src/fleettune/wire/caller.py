@@ -1,6 +1,6 @@
 """Who is making the call that this task answers."""
 
-from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextvars import ContextVar
 from functools import lru_cache
 
@@ -27,9 +27,9 @@ def caller_key() -> str:
     return _key_in(pem) if (pem := _certificate_pem.get()) else ""
 
 
-def refuse_replaced(keys: Container[str]) -> None:
+def refuse_replaced(keys: Collection[str]) -> None:
     """For split servers, which know of a device's replaced keys only from its ticket."""
-    if caller_key() in keys:
+    if keys and caller_key() in keys:
         raise Refused(Reason.NOT_YOURS, "this key has been replaced")
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import faulthandler
+import gc
 import logging
 import os
 import resource
@@ -115,6 +116,7 @@ async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: 
 
 async def _run_role(deployment: Deployment, server: Server, wiring: Wiring, monitor: Monitor) -> None:
     role = import_module(f"fleettune.{server.role}.server")
+    gc.freeze()  # or each full collection would walk all that has been imported
     context = context_of(deployment, server, wiring, await Store.connect(wiring.store, deployment.keys_of(server)))
     has_name = await is_reached(context.store.bus, deployment, server)
     context = replace(context, term=await take_term(context.store, deployment.folder(server), has_name))

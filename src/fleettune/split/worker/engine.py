@@ -114,6 +114,11 @@ def _packed(reply: object, tray: Tray | None) -> Parcel | BadTensor | None:
     return reply if reply is None or isinstance(reply, BadTensor) else pack(reply, tray)
 
 
+def _is_other_than_zero(gradient_AD: Floats | None) -> bool:
+    """Row by row, since the first nearly always tells."""
+    return gradient_AD is not None and any(row_D.any() for row_D in gradient_AD)
+
+
 def _answer(head: socket.socket, job: Future[object]) -> None:
     """Replies are matched to jobs by their order, so none may follow one that could not be sent."""
     try:
@@ -229,7 +234,7 @@ class Engine:
 
         results = graph.half.backward(graph.activations, gradients, weights)
         replies = map(_packed, map(entered, results, keys, weights), trays)
-        return zip(replies, (each is not None and bool(each.any()) for each in gradients), strict=True)
+        return zip(replies, map(_is_other_than_zero, gradients), strict=True)
 
     def write_sum(self, weights: Block) -> Iterator[None]:
         return iter(self._halves[weights][0].write_sum())

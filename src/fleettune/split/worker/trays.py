@@ -11,7 +11,6 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any, BinaryIO
 
 from fleettune.wire.files import memory_file
@@ -23,6 +22,8 @@ Tray = tuple[str, int, int]
 """Its path under /proc, its device and its inode."""
 Parcel = bytes | Tray
 """A pickle, or the tray that it lies in."""
+_BUFFER_BYTES = 8192
+"""Naming it spares each opening a system call."""
 _GONE = FileNotFoundError, PermissionError, ProcessLookupError
 
 
@@ -59,7 +60,7 @@ def _open(tray: Tray) -> BinaryIO:
     try:
         if ((facts := os.fstat(found)).st_dev, facts.st_ino) != tray[1:]:
             raise FileNotFoundError(tray[0])
-        return Path(f"/proc/self/fd/{found}").open("r+b")
+        return os.fdopen(os.open(f"/proc/self/fd/{found}", os.O_RDWR), "r+b", _BUFFER_BYTES)
     finally:
         os.close(found)
 
