@@ -168,6 +168,34 @@ async def test_a_door_lets_callers_in_only_as_fast_as_its_server_answers_their_h
         await asyncio.gather(*callers)
 
 
+@pytest.mark.parametrize("first_calls", [True, False])
+async def test_a_door_lets_the_next_caller_in_once_a_first_call_is_taken_or_is_not_coming(
+    port, monkeypatch, first_calls
+):
+    monkeypatch.setattr("fleettune.wire.door._TAKING_S", 600)
+    door, begun = Door(PLACES, handshakes=1), asyncio.Queue[tuple[asyncio.StreamReader, asyncio.StreamWriter]]()
+    server = await asyncio.start_unix_server(lambda *ends: begun.put_nowait(ends), f"\0{door.inside}")
+    with closing(server), closing(door), door.open(f"127.0.0.1:{port}"):
+        from_server, to_server = await asyncio.open_connection("127.0.0.1", port)
+        to_server.write(client_hello())
+        from_caller, to_caller = await begun.get()
+        to_caller.write(b"an answer")
+        await from_server.read(1)
+        to_server.write(b"the rest of its handshake")
+        await from_caller.readuntil(b"the rest of its handshake")
+        second = asyncio.create_task(hold(port, client_hello()))
+        while not (door._lobby.queued or begun.qsize()):
+            await asyncio.sleep(0.01)
+        assert door._lobby.queued
+        if first_calls:
+            door.guest("inside-0", "device")
+        else:
+            monkeypatch.setattr("fleettune.wire.door._TAKING_S", 0)
+        for writer in (await begun.get())[1], to_caller, to_server:
+            writer.close()
+        await second
+
+
 async def test_a_peer_port_shakes_hands_with_few_strangers_at_once_and_still_serves_its_peers(authority, port):
     async def work(_: Step) -> Outcome:
         return Outcome(done=[1])

@@ -37,7 +37,7 @@ from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.serving import Handler, Handlers, Limits, serving, serving_strangers
 
-LIMITS = Limits(request_bytes=4096 + 2 * MAX_ROWS_BYTES, read_s=10, connections=1536, idle_s=30, handshakes=4)
+LIMITS = Limits(request_bytes=4096 + 2 * MAX_ROWS_BYTES, read_s=10, connections=1536, idle_s=30, handshakes=16)
 """A flood waits before its handshakes, and does not slow the calls that are in: see `journal/cheap-devices.md`."""
 MOST_NAMED = 16
 """Of the split servers, in a heartbeat. Every one of them hears it, so it must not grow with their number."""

@@ -25,6 +25,8 @@ from fleettune.wire.splice import Splice
 FIRST_CALL_S = 3.0
 """How long a place is sure for a caller that has yet to be served, from the server's answer to its hello."""
 LOOK_EVERY_S = 0.1
+_TAKING_S = 0.5
+"""A caller that has not called so long after its half of the handshake may never, and holds up no other."""
 _ACCEPTS_AT_ONCE = 64
 """A flood must leave the event loop time for its other work."""
 _KERNEL_QUEUE = 4096
@@ -40,6 +42,8 @@ class Passage(Protocol):
 
     answered_at: float
     """When the server first spoke to it."""
+    replied_at: float
+    """When it sent the rest of its handshake, with which a device sends its first call."""
 
     def close(self) -> None: ...
 
@@ -85,8 +89,8 @@ class Door:
         costs nearly as much as the call's work: the rest wait in the lobby. If such a server is short of processor
         time too, it leaves most of them to the kernel, so that no number of them can take its time.
 
-        It begins no more than so many `handshakes` that the server has yet to answer. A busy server answers late, so
-        it lets callers in only as fast as it serves them, and those that are in are answered at once.
+        Without it, no more than so many `handshakes` wait for the server, to answer them or to take their first call.
+        So callers come in only as fast as it serves them, however far away they are, and those that are in wait little.
         """
         self.inside = f"fleettune-{secrets.token_hex(8)}"
         """The abstract name on which the server is to listen."""
@@ -127,6 +131,7 @@ class Door:
             return Guest()
         if self._yet_to_call.pop(number, None):
             self._wasted = max(0, self._wasted - 1)
+            self._go_on()
         if name:
             guest.name, self._latest[name] = name, guest
         return guest
@@ -184,14 +189,17 @@ class Door:
         return len(self._guests) < self._places + len(self._on_business)
 
     def _would_serve_another(self) -> bool:
-        if len(self._unanswered) >= self._handshakes:
-            return False
         if self._free is None:
-            return True
+            return len(self._yet_to_call) < self._handshakes or self._waiting_for_the_server() < self._handshakes
         if (free := self._free()) <= 0:
             self._held_back_at = time.monotonic()
         most = min(free, _FEW_AT_ONCE) if self._is_short_of_time else free
         return len(self._yet_to_call) < most and len(self._unanswered) < _FEW_AT_ONCE
+
+    def _waiting_for_the_server(self) -> int:
+        """The new callers that wait for its half of the handshake, or for it to take their first call."""
+        since = time.monotonic() - _TAKING_S
+        return len(self._unanswered) + sum(each.replied_at > since for each in self._yet_to_call.values())
 
     def _has_claim(self, guest: Guest, now: float) -> bool:
         if guest.name and self._latest.get(guest.name) is not guest:
@@ -253,6 +261,9 @@ class Door:
 
     def _answered(self, number: str) -> None:
         self._unanswered.discard(number)
+        self._go_on()
+
+    def _go_on(self) -> None:
         if self._free is None:  # a server that paces its callers takes more at its next look
             self._let_in()
 

@@ -58,7 +58,7 @@ class Line:
         self, port: Port, number: str, caller: Arrival, ended: Callable[[], None], answered: Callable[[], None]
     ) -> None:
         """It calls `answered` when it has first spoken, and `ended` once, when it has closed the socket."""
-        self.number, self.answered_at = number, math.inf
+        self.number, self.answered_at, self.replied_at = number, math.inf, -math.inf
         self.session: Session | None = None
         self.due = bytearray()
         """What `send_due` is to send."""
@@ -138,6 +138,7 @@ class Line:
         error = self._shaking.result()
         self._send()  # also the alert that says why it failed
         if error is None:
+            self.replied_at = time.monotonic()
             self.session = self._port.begin(self)
             self._decrypt(memoryview(b""))
         elif not isinstance(error, ssl.SSLWantReadError):

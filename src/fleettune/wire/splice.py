@@ -25,6 +25,8 @@ class Splice:
         self._answered = answered
         self.answered_at = math.inf
         """When the inner end first spoke."""
+        self.replied_at = -math.inf
+        """When the outer end first spoke after that."""
         self._loop, self._outer, self._inner, self._ended = asyncio.get_running_loop(), outer, inner, ended
         self._piece = _threads.piece = getattr(_threads, "piece", None) or memoryview(bytearray(_PIECE_BYTES))
         self._loop.add_reader(inner.fileno(), self._read, inner, outer)
@@ -49,6 +51,8 @@ class Splice:
         if source is self._inner and self.answered_at == math.inf:
             self.answered_at = time.monotonic()
             self._answered()
+        elif source is self._outer and self.replied_at < self.answered_at < math.inf:
+            self.replied_at = time.monotonic()
         if not size:
             self.close()
         elif rest := self._send(sink, self._piece[:size]):
