@@ -12,5 +12,7 @@
 
 **Cost.** A drain can last until the next version, which is at most 40 s away.
 
-**Left.** A leg is still voided if it closes by itself, with nothing stored, just as its aggregator stops: a `Close` cannot send its device back to the first step. Its examples are saved in the next leg.
-`test_a_restart_loses_no_leg_that_is_closing_with_nothing_stored` is expected to fail. By reading, the same holds for a leg that finds no quorum on a draining server.
+**A second way.** A leg was also voided if it closed by itself, with nothing stored, just as its aggregator stopped. `Close` now sends such a device back to its first step, and it takes its passes again.
+`test_a_restart_loses_no_leg_that_is_closing_with_nothing_stored` was expected to fail, and passes.
+
+**Left.** By reading, a leg that finds no quorum on a draining server is still voided. Its examples are saved in the next leg.

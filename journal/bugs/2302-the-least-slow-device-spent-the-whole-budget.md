@@ -8,4 +8,4 @@
 
 **Fix.** It is saved up for the device that has waited longest.
 
-**Test.** `test_a_slow_device_has_its_turns_beside_one_that_is_less_slow`.
+**Test.** `test_slow_devices_all_have_their_turns_and_hold_their_cluster_for_under_a_tenth_of_its_time`.

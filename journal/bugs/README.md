@@ -640,7 +640,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1289 | [Examples that were held back under a function's old code went on measuring](1289-an-edited-function-erased-nothing.md) | mended |
 | 1300 | [A latecomer's lesson stayed in the lead](1300-a-latecomers-lesson-stayed-in-the-lead.md) | mended |
 | 1301 | [The last merge spoilt a version](1301-the-last-merge-spoilt-a-version.md) | mended |
-| 1302 | [A `restart` voided a young leg](1302-a-restart-voided-a-young-leg.md) | mended in part |
+| 1302 | [A `restart` voided a young leg](1302-a-restart-voided-a-young-leg.md) | mended |
 | 1303 | [A huge backlog was refused as malformed](1303-a-huge-backlog-was-malformed.md) | mended |
 | 1304 | [A slow device's own labels are not learnt in a small cluster](1304-a-slow-devices-own-labels-are-not-learnt.md) | mended |
 | 1320 | [`archive` skipped records that a second restore brought back](1320-archive-skipped-a-newer-backups-records.md) | mended |
@@ -720,7 +720,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1640 | [Questions about unfinished legs jammed starved aggregators](1640-questions-about-unfinished-legs-jammed-the-aggregators.md) | mended |
 | 1641 | [An aggregator whose loop was never late began more handshakes than it could finish](1641-an-aggregator-began-more-handshakes-than-it-could-finish.md) | mended |
 | 1642 | [A worker that died as it was dialled could end its split server](1642-a-worker-that-died-as-it-was-dialled-ended-its-split-server.md) | mended |
-| 1643 | [A slow link between two workers stalls their cluster](1643-a-slow-link-between-workers-stalls-its-cluster.md) | open |
+| 1643 | [A slow link between two workers stalls their cluster](1643-a-slow-link-between-workers-stalls-its-cluster.md) | mended |
 | 1660 | [Under ε, a wipe in mid-leg parked the inbox's next files](1660-a-wipe-parked-the-inboxs-next-files.md) | mended |
 | 1661 | [`retrain` missed a large rewritten file that was settled by `queue drop`](1661-retrain-missed-a-file-that-was-settled-by-drop.md) | mended |
 | 1662 | [A wiped device with another `--field` trained its files again](1662-other-fields-after-a-loss-trained-files-again.md) | mended |
@@ -819,6 +819,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2301 | [A device whose link had stalled was never timed again](2301-a-device-whose-link-stalled-was-never-timed-again.md) | mended |
 | 2302 | [The least slow device spent the whole budget](2302-the-least-slow-device-spent-the-whole-budget.md) | mended |
 | 2303 | [A replay was counted short, and the audit called that a breach](2303-a-replay-was-counted-short.md) | mended |
+| 2304 | [Slow devices set the pace of every step](2304-slow-devices-set-the-pace-of-every-step.md) | mended |
 | 2360 | [At the usual cut, an LFM2 device sent a fixed code for each three tokens](2360-lfm2-sent-a-fixed-code-for-three-tokens.md) | mended |
 | 2370 | [A GPU whose driver was slow to start never began](2370-a-gpu-whose-driver-was-slow-never-began.md) | mended |
 | 2470 | [A pair of store nodes never gave way to all three](2470-a-pair-never-gave-way-to-all-three.md) | mended |

@@ -53,7 +53,7 @@ def test_a_cluster_of_under_eight_calls_no_device_slow_unless_it_takes_over_twen
 @pytest.mark.parametrize("turnaround_s", [2.9, 20, 10_000])
 def test_a_small_cluster_waits_for_a_device_that_dawdles_but_never_over_27_seconds(turnaround_s):
     own = pace_of([turnaround_s, *[1.0] * 6])
-    assert min(turnaround_s, pace.MOST_TURNAROUND_S) < own.patience_s <= 27 > own.window_s
+    assert min(turnaround_s, pace.MOST_TURNAROUND_S) < own.patience_s() <= 27 > own.window_s
 
 
 @pytest.mark.parametrize("dawdlers", [0, 1])
@@ -87,4 +87,4 @@ def test_slow_passes_that_are_alike_share_their_waits():
 def test_no_time_that_a_cluster_has_earned_buys_a_wait_of_over_27_seconds():
     own = pace_of([28 / SLACK, *[0.1] * 20])
     own.note_call(took_s=10_000, filled_s=0.1, held_s=0, kept_out_s=[])
-    assert own.patience_s == pytest.approx(27) and not has_time_for(own, "0")
+    assert own.patience_s(own.slow_s()) == pytest.approx(27) and not has_time_for(own, "0")

@@ -102,7 +102,7 @@ async def test_devices_that_open_their_first_legs_and_send_nothing_leave_a_place
 async def test_devices_that_have_a_cluster_to_themselves_cannot_make_its_steps_endless(devices: int):
     pace = Pace()
     pace.note_turnarounds({f"d{number}": 1e4 for number in range(devices)})
-    assert pace.patience_s <= 27 > pace.window_s
+    assert pace.patience_s() <= 27 > pace.window_s
 
 
 async def test_a_key_that_is_replaced_counts_as_revoked():

@@ -41,6 +41,15 @@ def test_a_full_server_waits_while_a_wide_models_tensors_cross_a_slow_link(monke
         assert len(pool.slots) == kept
 
 
+async def test_a_slow_device_on_the_full_plan_may_take_four_steps_and_then_only_close():
+    _, (slot,) = pool_of(1, 600, is_slow=True)
+    with pytest.raises(Refused, match="light plan"):
+        for _ in range(9):
+            request = pb.ForwardRequest(stamp=slot.stamp, lengths=[9], answers=[2])
+            slot.count_step(Exchange(slot.check_forward(request, 192)))
+    assert slot.steps == 4
+
+
 async def test_a_slow_leg_makes_up_for_the_steps_that_kept_it_out_and_for_no_more():
     def take_pass(examples: int) -> None:
         request = pb.ForwardRequest(stamp=slot.stamp, lengths=[9] * examples, answers=[2] * examples)

@@ -39,7 +39,7 @@ async def test_a_device_that_dawdles_does_not_set_its_clusters_pace(turnarounds_
 
     def next_step() -> Step:
         pace.note_busy()
-        return a_step(quick_s=pace.quick_s, slow_s=pace.slow_s(), patience_s=pace.patience_s)
+        return a_step(quick_s=pace.quick_s, slow_s=pace.slow_s(), patience_s=pace.patience_s(pace.slow_s()))
 
     async def wait(seconds: float, kept_out_s: list[float]) -> None:
         waits_s.append(seconds)

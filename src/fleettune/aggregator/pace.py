@@ -58,18 +58,19 @@ class Pace:
         """A device with a longer turnaround is slow."""
         self._news, self._busy_at = 0, time.monotonic()
         self._filled_s = 0.0
-        """How long the quick passes of the last step took."""
+        """How long the quick passes of the last step took, unless that was kept open for further ones."""
         self._earned_s, self._saved_s = SLOW_DEADLINE_S, 0.0
         """The wait that the next step can pay for, and what is put by for a very slow pass."""
         self._kept_out_s: Collection[float] = ()
         """The turnarounds of the passes for which the last call had no time."""
 
-    def slow_s(self, is_opening: bool = True) -> float:
+    def slow_s(self, is_opening: bool = True, growth: float = 1.0) -> float:
         """The longest turnaround for which a call has time.
 
         The budget is spent only as a step opens, and only once it pays for all but the very slow, who share that wait.
+        Quick legs fill part of it, until the step has grown to `growth` usual ones.
         """
-        affordable_s = self._filled_s + self._earned_s
+        affordable_s = (growth if self._kept_out_s else 1.0) * self._filled_s + self._earned_s
         if affordable_s < min(max(self._kept_out_s, default=0.0), VERY_SLOW_S):
             affordable_s = self._filled_s
         idle_s = time.monotonic() - self._busy_at
@@ -79,11 +80,10 @@ class Pace:
         """How long a call that has so much time will wait for the passes that the last one kept out."""
         return max((each for each in self._kept_out_s if each <= slow_s), default=0.0)
 
-    @property
-    def patience_s(self) -> float:
-        """The longest that the next step may wait for a gradient."""
+    def patience_s(self, slow_s: float = 0.0) -> float:
+        """The longest that a call may wait for a gradient, if it has time for turnarounds of up to `slow_s`."""
         usual_s = min(max(2 * self.quick_s, LEAST_PATIENCE_S), LONGEST_HOLD_S)
-        return min(max(usual_s, SLACK * self.slow_s()), MOST_PATIENCE_S)
+        return min(max(usual_s, SLACK * slow_s), MOST_PATIENCE_S)
 
     @property
     def window_s(self) -> float:
@@ -110,8 +110,8 @@ class Pace:
     def note_call(self, took_s: float, filled_s: float | None, held_s: float, kept_out_s: Collection[float]) -> None:
         """Settles the budget after a call of the workers, which ended `took_s` after the one before.
 
-        If it opened a step, its quick passes took `filled_s`. It waited `held_s` more for others, and had no time for
-        passes with the turnarounds `kept_out_s`.
+        If it opened a usual step, its quick passes took `filled_s`. It waited `held_s` more for others, and had no
+        time for passes with the turnarounds `kept_out_s`.
         """
         if filled_s is not None:
             self._filled_s = filled_s

@@ -26,6 +26,11 @@ class Size(NamedTuple):
     stretch: float = 1.0
     """While a slow pass is out, the step may take so many times its quota."""
 
+    @property
+    def growth(self) -> float:
+        """The most usual steps that it can take meanwhile."""
+        return self.turns if self.quota == sys.maxsize else self.stretch
+
 
 def size_of_step(legs: int, has_rehearsal: bool, night_examples: float, example_tokens: float) -> Size:
     """Beside rehearsal each leg has one pass, since latecomers are to get a fixed share of a step."""

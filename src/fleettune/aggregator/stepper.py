@@ -217,14 +217,14 @@ class Stepper:
 
     def _next_order(self, size: Size) -> Step:
         heading, pace = self.holders.heading(size.turns), self.pace
-        slow_s = pace.slow_s(is_opening=not self._open.passes)
+        slow_s = pace.slow_s(is_opening=not self._open.passes, growth=size.growth)
         if not self._open.passes:
             self._open.sum = heading["number"]
         return Step(
             **heading,
             sum=self._open.sum,
             window_s=pace.window_s,
-            patience_s=pace.patience_s,
+            patience_s=pace.patience_s(slow_s),
             quick_s=pace.quick_s,
             slow_s=slow_s,
             fill_s=pace.fill_s(slow_s) if size.turns > 1 else 0.0,
@@ -242,7 +242,7 @@ class Stepper:
         try:
             while not (await asyncio.wait([call], timeout=LONGEST_HOLD_S))[0]:
                 self._admit_new_legs()
-                if step.patience_s > max(self.pace.patience_s, LONGEST_HOLD_S):
+                if step.patience_s > max(self.pace.patience_s(self.pace.slow_s()), LONGEST_HOLD_S):
                     self._open.drop()
                     return Outcome(waited_s=LONGEST_HOLD_S)
             return combined(call.result())
@@ -255,8 +255,8 @@ class Stepper:
         served = {counted.leg for counted in total.passes}
         kept_out_s = [s for number, s in total.turnarounds_s.items() if not (step.admits(s) or number in served)]
         self.pace.note_turnarounds({legs[number].assignment.device: s for number, s in total.turnarounds_s.items()})
-        busy_s, has_opened = filled_s(total.passes), step.sum == step.number
-        self.pace.note_call(took_s, busy_s if has_opened else None, max(total.waited_s - busy_s, 0.0), kept_out_s)
+        busy_s, is_usual = filled_s(total.passes), step.sum == step.number and not step.fill_s
+        self.pace.note_call(took_s, busy_s if is_usual else None, max(total.waited_s - busy_s, 0.0), kept_out_s)
 
     async def _take_in(self, step: Step, legs: dict[int, SteppingLeg], total: Outcome) -> None:
         for number in {*total.absent} - {counted.leg for counted in total.passes}:

@@ -17,7 +17,7 @@ from fleettune.model.codec import Codec
 from fleettune.model.server_half import Pass
 from fleettune.split.worker.trays import OnArrival
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.deadlines import SLOW_DEADLINE_S
+from fleettune.wire.deadlines import DEADLINE_S, SLOW_DEADLINE_S
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.steps import CountedPass, LegProgress, Step
 from fleettune.wire.tensors import check_stamp, trains_own_layers
@@ -32,6 +32,8 @@ FIRST_PASS_S = 4.0
 """How long a place in the queue is kept for a leg's first pass. A later one is served all the same."""
 MOST_TRIES = 16
 """The most times in a row that steps take a leg's pass and get no gradient for it. A real device gives up sooner."""
+FULL_PLAN_PASSES = 4
+"""A slow leg on the full plan ends after so many passes, which take about as long as changing to the light plan."""
 RETIME_S = 60.0
 """A pass that steps have kept out for so long is tried as if it were quick, since only a pass can show that a link
 has recovered. The wait doubles with each try after the second."""
@@ -98,7 +100,7 @@ class Slot:
             self.turnarounds_s.append(SLOW_DEADLINE_S)
         self._in_flight: Exchange | None = None
         self._quick_s = math.inf
-        self._was_late = self._is_over = False
+        self._was_late = self._has_proved_slow = self._is_over = False
         self._request: Message | None = None
         self._reply: asyncio.Task[Any] | None = None
 
@@ -190,6 +192,8 @@ class Slot:
             raise Refused(Reason.OVER_TICKET, _IS_OVER)
         if self._in_flight and not self._was_late:
             raise Refused(Reason.STALE_STAMP, f"step {self.steps} has gone forward with other activations")
+        if self.steps >= FULL_PLAN_PASSES and self._has_proved_slow and ticket.codec == Codec.INT8:
+            raise Refused(Reason.OVER_TICKET, "this device has proved slow: it may close, and ask for the light plan")
         if self._tries >= MOST_TRIES:
             raise Refused(Reason.OVER_TICKET, "too many steps have had no gradient from this leg: it may only close")
         done = self._receipts[-1]
@@ -320,6 +324,7 @@ class Slot:
         else:
             counted = CountedPass(leg, layout.examples, layout.tokens, layout.answer_positions)
         counted.turn = turn
+        self._has_proved_slow = self.turnaround_s > max(self._quick_s, 2 * DEADLINE_S)
         receipt = pb.Receipt()
         receipt.CopyFrom(self._receipts[-1])
         receipt.steps += 1

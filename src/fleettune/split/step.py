@@ -61,7 +61,7 @@ class ServerStep:
         """Those whose gradients the worker has summed."""
         self._began_at = time.monotonic()
         self.waited_s = 0.0
-        """How long after its beginning its last wait for a gradient ended."""
+        """How long after its beginning it ended its last wait for a leg that is slow, or had never been timed."""
 
     @property
     def turnarounds_s(self) -> dict[int, float]:
@@ -191,8 +191,11 @@ class ServerStep:
 
     async def _backward(self, slot: Slot, exchange: Exchange, key: PassKey, lease: Lease) -> bool:
         """Returns whether the pass has joined the sum."""
+        was_timed = bool(slot.turnarounds_s)
         await asyncio.wait([exchange.gradient], timeout=exchange.patience_s)
-        self.waited_s = after_s = time.monotonic() - self._began_at
+        after_s = time.monotonic() - self._began_at
+        if exchange.is_slow or not was_timed:  # no budget could have kept out a quick leg that happens to be late
+            self.waited_s = after_s
         if not exchange.gradient.done():
             exchange.gradient.set_result(None)
         await self._products[exchange.product].note_answer()

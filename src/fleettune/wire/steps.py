@@ -203,7 +203,7 @@ class Outcome(Struct, omit_defaults=True):
     turnarounds_s: dict[int, float] = {}
     """Each leg's recent time from a prediction to its gradient."""
     waited_s: float = 0.0
-    """How long after the order one of them ended its last wait for any gradient."""
+    """How long after the order one of them ended its last wait for a leg that is slow, or had never been timed."""
     summed: list[PassKey] = []
     """Of a `Collect`: each pass that is in the sum, as often as it is."""
     has_gradient: bool = False
