@@ -75,6 +75,7 @@ TINY = {
     "control_plane.ten_times": Tiny(
         "--devices=100 --coordinators=1 --processes=1 --seconds=2", "LINE_S = AFTERWARDS_S = 1"
     ),
+    "control_plane.open_legs": Tiny("--legs=128 --passes=64"),
     "control_plane.thousand_servers": Tiny("2"),
     "control_plane.votes": Tiny("--tasks=2 --voters=3"),
     "control_plane.waiting": Tiny("--devices=400 --slots=40 --examples-per-s=4000 --coordinators=1"),

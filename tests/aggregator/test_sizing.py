@@ -3,7 +3,7 @@
 import pytest
 
 from fleettune.aggregator.sizing import Size, share_out, size_of_step
-from fleettune.wire.steps import Callee, LegProgress
+from fleettune.wire.steps import Callee
 
 
 def test_a_small_cluster_has_no_quota_and_one_that_rehearses_has_one_pass_of_each_leg_in_a_step():
@@ -27,6 +27,6 @@ def test_a_large_clusters_steps_grow_with_the_root_of_its_examples_up_to_a_milli
 
 
 def test_each_split_server_has_a_part_of_the_quota_by_its_legs():
-    callees = [Callee("", "", [LegProgress(0, 0, 0)] * legs) for legs in (1, 249, 750)]
+    callees = [Callee("", "", [], named=legs) for legs in (1, 249, 750)]
     share_out(100, callees)
     assert [each.quota for each in callees] == [1, 24, 75]

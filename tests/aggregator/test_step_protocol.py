@@ -7,10 +7,12 @@ import msgspec
 import pytest
 
 from fleettune.aggregator import holders, sizing
+from fleettune.aggregator.naming import Naming
 from fleettune.model.recipe import PASSES_A_STEP
+from fleettune.split.orders import Orders
 from fleettune.split.slot import UNLISTED_S
 from fleettune.split.worker.head import Head
-from fleettune.wire.steps import AnyOrder, Apply, Collect, Found, Outcome, Read, Share, Step
+from fleettune.wire.steps import AnyOrder, Apply, Callee, Collect, Found, Outcome, Read, Share, Step
 from tests.support.simulation.clock import in_simulated_time
 from tests.support.simulation.fleet import HABITS, OF_THE_NETWORK, RESTARTS, Fleet
 
@@ -103,6 +105,34 @@ async def test_a_large_clusters_steps_close_at_their_quota_and_every_device_has_
         await fleet.until_every_device_stores(within_s=15, passes=4)
     sizes = [step.total() for step in fleet.steps[-10:] if "d0" not in step]
     assert PASSES_A_STEP - len(fleet.servers) <= min(sizes) <= max(sizes) <= PASSES_A_STEP + 1
+
+
+@pytest.mark.parametrize("fault_share", [0, 0.1])
+@in_simulated_time
+async def test_a_split_server_knows_each_legs_progress_though_orders_name_only_what_has_changed(
+    fault_share, monkeypatch
+):
+    def naming(own: Naming, legs, changed, for_step=Naming.for_step) -> list[Callee]:
+        truth.clear()
+        truth.update({number: (each.counted, each.leg.stored_steps) for number, each in legs.items()})
+        return for_step(own, legs, changed)
+
+    def completing(orders: Orders, step: Step, with_all_legs=Orders._with_all_legs) -> Step:
+        own, whole = step.callees[0], with_all_legs(orders, step)
+        if own.since:
+            known = {each.leg: (each.counted, each.stored) for each in whole.callees[0].legs}
+            checks.append(len(known) == own.named and known.items() <= truth.items())
+            spared.append(own.named - len(own.legs))
+        return whole
+
+    truth, checks, spared = {}, [], []
+    monkeypatch.setattr(Naming, "for_step", naming)
+    monkeypatch.setattr(Orders, "_with_all_legs", completing)
+    monkeypatch.setattr("fleettune.aggregator.stepper.size_of_step", lambda **_: sizing.Size(quota=24))
+    async with Fleet(seed=0, devices=60).running() as fleet:
+        fleet.faults, fleet.fault_share = ["lost", "unanswered", "engine restarts"], fault_share
+        await asyncio.sleep(10)
+    assert len(checks) > 100 and all(checks) and sum(spared) > 100
 
 
 @in_simulated_time

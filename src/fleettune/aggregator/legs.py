@@ -41,6 +41,10 @@ class Legs:
         """Each device's pull on this cluster, with the steps that the ledger has yet to hear of."""
         self._changed: set[str] = set()
         """The devices whose pull has risen, or that have given up legs, since their legs were last looked at."""
+        self._news: dict[SteppingLeg, None] = {}
+        """Those of which split servers may not know the latest."""
+        self._storing: dict[SteppingLeg, int] = {}
+        """Those with passes in the version that is being published, each with how many it had stored before."""
 
     def all(self) -> list[SteppingLeg]:
         return [*self.dismissed, *self.stepping.values()]
@@ -61,6 +65,7 @@ class Legs:
             admitted = SteppingLeg(leg, leg.stored_steps, leg.stored_examples)
             if self._may_step(admitted):
                 self.stepping[leg.number] = admitted
+                self.note_news([admitted])
                 assignments.append(leg.assignment)
         return assignments
 
@@ -68,12 +73,32 @@ class Legs:
         """Leaves out the legs that may step no more. Those in the open step stay until it is taken or dropped."""
         changed = (each for device in self._changed for each in self._of(device) if not self._may_step(each))
         ended = {*changed, *(self.stepping[number] for number in self.stepping.keys() - self._state.legs.keys())}
-        for each in ended.difference(but):
-            del self.stepping[each.leg.number]
+        self.remove(ended.difference(but))
         self._changed = {each.assignment.device for each in ended.intersection(but)}
 
-    def dismiss(self, legs: Iterable[SteppingLeg]) -> None:
-        self.dismissed |= {self.stepping.pop(each.leg.number) for each in legs}
+    def remove(self, legs: Collection[SteppingLeg]) -> None:
+        for each in legs:
+            self.stepping.pop(each.leg.number, None)
+        self.note_news(legs)
+
+    def dismiss(self, legs: Collection[SteppingLeg]) -> None:
+        self.remove(legs)
+        self.dismissed.update(legs)
+
+    def note_news(self, legs: Iterable[SteppingLeg]) -> None:
+        self._news |= dict.fromkeys(legs)
+
+    def note_snapshot(self, legs: Iterable[SteppingLeg]) -> None:
+        """Their passes are about to be published. The version before this one has been."""
+        self.note_news(self._storing)
+        self._storing = {each: each.leg.stored_steps for each in legs}
+
+    def take_news(self) -> list[SteppingLeg]:
+        """Returns the legs that have come, gone, stepped or been stored since the last call."""
+        self.note_news(each for each, before in self._storing.items() if each.leg.stored_steps != before)
+        self._storing = {each: before for each, before in self._storing.items() if each.leg.stored_steps == before}
+        news, self._news = [*self._news], {}
+        return news
 
     def take_stored_dismissed(self) -> set[SteppingLeg]:
         """Returns the dismissed legs whose passes are all stored, and forgets them."""

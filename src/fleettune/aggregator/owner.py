@@ -41,6 +41,8 @@ log = logging.getLogger(__name__)
 
 MISSING_RETRY_S = 10
 RETRY_S, POLL_S = 0.2, 0.05
+LOOKED_AT_A_SECOND = 20_000
+"""The most legs of which an owner asks in a second whether they wait for a version. A vast cluster asks less often."""
 STACKING_S = 1.0
 """The longest that a backlog of updates holds up a version."""
 SPARE_PLACES = 8
@@ -79,6 +81,8 @@ class Draft:
     """The updates that were saved before its replica began. They may have waited long already."""
     weights: dict[int, float] = field(default_factory=dict)
     """The weight of each update stacked so far."""
+    looks_at: float = 0.0
+    """When it is next asked whether enough legs wait for it."""
 
 
 class Owner:
@@ -198,6 +202,9 @@ class Owner:
             return False
         if is_moving or not draft.inherited.isdisjoint(draft.weights):
             return True
+        if now < draft.looks_at:
+            return False
+        draft.looks_at = now + len(stepper.unstored.passes) / LOOKED_AT_A_SECOND
         waiting, steps = stepper.count_waiting(self._waiting), len(stepper.unstored.turns)
         return self._cadence.is_due(now, stepped=len(stepper.unstored.passes), waiting=waiting, steps=steps)
 

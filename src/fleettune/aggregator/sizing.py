@@ -45,6 +45,6 @@ def size_of_step(legs: int, has_rehearsal: bool, night_examples: float, example_
 
 def share_out(quota: int, callees: list[Callee]) -> None:
     """Gives each split server its part of the quota. That goes by its legs, of which a stronger one asks for more."""
-    legs = sum(len(each.legs) for each in callees)
+    legs = sum(each.named for each in callees)
     for each in callees:
-        each.quota = max(quota * len(each.legs) // legs, 1)
+        each.quota = max(quota * each.named // legs, 1)

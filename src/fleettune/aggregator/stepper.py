@@ -8,7 +8,6 @@ then moves.
 import asyncio
 import math
 import time
-from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Mapping
 from contextlib import suppress
 from typing import NamedTuple, NoReturn
@@ -18,6 +17,7 @@ import numpy as np
 from fleettune.aggregator import quorum
 from fleettune.aggregator.holders import Collected, Holders, ReplicaLost, Start
 from fleettune.aggregator.legs import Legs, SteppingLeg
+from fleettune.aggregator.naming import Naming
 from fleettune.aggregator.pace import LONGEST_HOLD_S, SLOW_TIMES, Pace, filled_s
 from fleettune.aggregator.passes import OpenStep, TakenPass, Unstored
 from fleettune.aggregator.sizing import Size, share_out, size_of_step
@@ -30,7 +30,7 @@ from fleettune.model.replica import Checkpoint, Schedule
 from fleettune.model.stored_layer import Probes, StoredLayer
 from fleettune.store.context import running
 from fleettune.store.receipts import Wait
-from fleettune.wire.steps import MOST_PATIENCE_S, SLACK, Callee, LegProgress, Outcome, Step, combined
+from fleettune.wire.steps import MOST_PATIENCE_S, SLACK, Callee, Outcome, Step, combined
 
 IDLE_S = 0.05
 ROLL_CALL_S = 3.0
@@ -60,6 +60,7 @@ class Stepper:
         self.holders = Holders(start, workers, cluster=cluster, number=number, lineage=lineage)
         self.legs, self.pace, self.unstored = Legs(state, cluster), Pace(), Unstored()
         self._state, self._schedule, self._workers = state, schedule, workers
+        self._naming = Naming(workers, self.pace)
         self._open = OpenStep()
         self._fixed = asyncio.Lock()
         """Held by whoever moves or reads the weights."""
@@ -122,6 +123,7 @@ class Stepper:
             before = self.holders.probes
             if self.is_lost or not (self.unstored.passes and before):
                 return None
+            self.legs.note_snapshot(self.unstored.passes)
             try:
                 return await asyncio.to_thread(self._take_snapshot, before, await self.holders.read())
             except ReplicaLost:
@@ -189,17 +191,20 @@ class Stepper:
             each.called_at = started
         if legs and self.holders.is_exact is None:
             self.holders.is_exact = next(iter(legs.values())).assignment.plan.codec == Codec.EXACT
-        callees = self._callees_of(legs.values())
+        self.legs.note_news(in_step)
+        callees = self._callees_of(legs, self.legs.take_news())
+        self.legs.note_news(in_step)  # a later order names them again
         named = {each.name for each in callees}
         workers = {each.worker for each in self._workers.roster.alive() if each.name in named}
         workers |= self._lacking - self._workers.left_out
         await self.holders.supply(workers)
         if time.monotonic() > started + ROLL_CALL_S:  # it may have waited out a lost worker, and once is enough
-            callees = self._callees_of(legs.values())
+            callees = self._callees_of(legs, ())
         size = self._size()
         share_out(size.quota, callees)
         step = self._next_order(size)
         total = await self._call(step, callees if self.holders.probes else [])
+        self._naming.note_answers(step.number, total.informed)
         self.holders.doubt(workers.difference(total.done))
         self._lacking = set(total.lacking)
         self._note_times(step, legs, total)
@@ -242,7 +247,7 @@ class Stepper:
         try:
             while not (await asyncio.wait([call], timeout=LONGEST_HOLD_S))[0]:
                 self._admit_new_legs()
-                if step.patience_s > max(self.pace.patience_s(self.pace.slow_s()), LONGEST_HOLD_S):
+                if step.slow_s > max(self.pace.slow_s(), LONGEST_HOLD_S / SLACK):
                     self._open.drop()
                     return Outcome(waited_s=LONGEST_HOLD_S)
             return combined(call.result())
@@ -259,9 +264,10 @@ class Stepper:
         self.pace.note_call(took_s, busy_s if is_usual else None, max(total.waited_s - busy_s, 0.0), kept_out_s)
 
     async def _take_in(self, step: Step, legs: dict[int, SteppingLeg], total: Outcome) -> None:
-        for number in {*total.absent} - {counted.leg for counted in total.passes}:
-            if legs[number].counted:  # so it has ended, and costs no more steps anything while its update waits
-                self.legs.stepping.pop(number, None)
+        served = [counted.leg for counted in total.passes]
+        absent = [legs[number] for number in {*total.absent}.difference(served)]
+        self.legs.remove([each for each in absent if each.counted])  # so it has ended, and only its update waits
+        self.legs.note_news(legs[number] for number in served)
         for counted in total.passes:
             taken = TakenPass(legs[counted.leg], counted, turn=step.number + counted.turn)
             taken.leg.counted += 1
@@ -319,27 +325,15 @@ class Stepper:
             await self._call_roll(self.legs.take_stored_dismissed(), is_last=True)
 
     async def _call_roll(self, legs: Iterable[SteppingLeg], is_last: bool = False) -> None:
-        if callees := self._callees_of(each for each in legs if is_last or each.leg.number in self._state.legs):
+        going_on = (each for each in legs if is_last or each.leg.number in self._state.legs)
+        if self._can_store and (callees := self._naming.for_roll_call(going_on)):
             await self._workers.tree.gather(Step(**self.holders.heading(), is_roll_call=True, is_last=is_last), callees)
 
-    def _callees_of(self, legs: Iterable[SteppingLeg]) -> list[Callee]:
-        """There are none while no step could be stored, nor on a worker that is left out.
+    def _callees_of(self, legs: Mapping[int, SteppingLeg], changed: Iterable[SteppingLeg]) -> list[Callee]:
+        callees = self._naming.for_step(legs, changed)
+        return callees if self._can_store else []
 
-        The legs then end, and their devices try elsewhere.
-        """
-        if self.is_refused or not self._workers.is_store_in_reach():
-            return []
-        by_server, named = defaultdict(list), Counter[int]()
-        for each in legs:
-            leg = each.leg
-            turnaround_s = self.pace.turnaround_s(leg.assignment.device)
-            progress = LegProgress(leg.number, each.counted, leg.stored_steps, turnaround_s)
-            by_server[leg.assignment.server, leg.assignment.server_boot].append(progress)
-        alive = self._workers.roster.alive() if by_server else []
-        for server in alive:
-            named[server.worker] += len(by_server[server.name, server.boot])
-        return [
-            Callee(server.name, server.peer_address, own, place=place, expected=named[server.worker])
-            for place, server in enumerate(alive)
-            if (own := by_server[server.name, server.boot]) and server.worker not in self._workers.left_out
-        ]
+    @property
+    def _can_store(self) -> bool:
+        """While no step could be stored, no leg is named. The legs then end, and their devices try elsewhere."""
+        return not self.is_refused and self._workers.is_store_in_reach()

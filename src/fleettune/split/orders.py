@@ -12,7 +12,7 @@ from fleettune.split.worker.engines import EngineLost
 from fleettune.split.worker.head import Head
 from fleettune.split.worker.link import WorkerLink
 from fleettune.store.context import Context
-from fleettune.wire.steps import AnyOrder, Collect, Outcome, Share, Step, combined
+from fleettune.wire.steps import AnyOrder, Collect, LegProgress, Outcome, Share, Step, combined
 from fleettune.wire.tree import Tree
 
 
@@ -23,6 +23,8 @@ class Orders:
         self._latest_replicas: dict[str, int] = {}
         self._latest_steps: dict[str, tuple[tuple[int, int], asyncio.Task[Outcome]]] = {}
         """For each cluster: the replica and the number of its latest step, and this server's part in it."""
+        self._named: dict[str, dict[int, LegProgress]] = {}
+        """For each cluster, the legs that its latest step names here."""
 
     async def obey(self, order: AnyOrder) -> Outcome:
         began = time.monotonic()
@@ -70,11 +72,25 @@ class Orders:
         if rank < latest:
             return Outcome()
         if rank > latest or running is None:
-            running = asyncio.create_task(self._take_part(step, earlier=running))
+            if (since := step.callees[0].since) and (step.replica, since) != latest:
+                return Outcome()
+            running = asyncio.create_task(self._take_part(self._with_all_legs(step), earlier=running))
             running.add_done_callback(_drop_traceback)
             self._latest_steps[step.cluster] = rank, running
         await asyncio.wait([running])
-        return Outcome() if running.cancelled() else running.result()
+        if running.cancelled():
+            return Outcome()
+        return replace(running.result(), informed=[(step.callees[0].name, self._context.boot)])
+
+    def _with_all_legs(self, step: Step) -> Step:
+        """Returns this server's part of the order, with the legs that have not changed as well."""
+        own = step.callees[0]
+        named = self._named[step.cluster] if own.since else {}
+        for number in own.gone:
+            named.pop(number, None)
+        named.update((each.leg, each) for each in own.legs)
+        self._named[step.cluster] = named
+        return replace(step, callees=[replace(own, legs=[*named.values()])])
 
     async def _take_part(self, step: Step, earlier: asyncio.Task[Outcome] | None) -> Outcome:
         """First ends the cluster's earlier step, which the owner has given up if it is still running."""

@@ -73,6 +73,12 @@ class Callee(Struct, array_like=True):
     """The boot of the worker that the order is meant for. Any other refuses it. 0 means whichever is there."""
     quota: int = sys.maxsize
     """Of a `Step`: it takes passes while it has taken fewer examples than this."""
+    since: int = 0
+    """Of a `Step`: `legs` has only those that are new or have changed since the step of this number, if that is set."""
+    gone: list[int] = []
+    """The legs that that step named, and this one does not."""
+    named: int = 0
+    """How many legs it names in all."""
 
 
 class Order(Struct, tag=True, kw_only=True):
@@ -191,6 +197,8 @@ class Outcome(Struct, omit_defaults=True):
     """The worker of each one that carried it out."""
     unreached: list[str] = []
     """Those that were called, and did not answer."""
+    informed: list[tuple[str, int]] = []
+    """Of a `Step`: the name and boot of each split server that now knows all the legs that it names."""
     slow_links: list[tuple[int, int]] = []
     """Each worker that passed the order on over a link which is too slow for it, with the worker that it called."""
     took_s: float = 0.0
@@ -224,6 +232,7 @@ def combined(outcomes: list[Outcome]) -> Outcome:
     for each in outcomes:
         total.done += each.done
         total.unreached += each.unreached
+        total.informed += each.informed
         total.slow_links += each.slow_links
         total.lacking += each.lacking
         total.passes += each.passes

@@ -148,12 +148,12 @@ def take_a_counted_pass_again():
     fooled = set()
 
     @wraps(Stepper, "_callees_of")
-    def _(sound, stepper, legs):
-        for each in (legs := [*legs]):
-            if each.counted == 2 and each.leg.number not in fooled:
+    def _(sound, stepper, legs, changed):
+        for each in changed:
+            if each.leg.number in legs and each.counted == 2 and each.leg.number not in fooled:
                 fooled.add(each.leg.number)
                 each.counted -= 1
-        return sound(stepper, legs)
+        return sound(stepper, legs, changed)
 
 
 def acknowledge_before_the_replicas_update():
