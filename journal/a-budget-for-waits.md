@@ -47,6 +47,17 @@ Each was added when a seeded test or a night failed without it.
 | Slow means 1.4 times the others, and not three times | A dawdler at 2.9 times set every step's length. Lanes had strikes for this |
 | A slow leg makes up for the steps that kept it out | Its passes stayed of 2 examples, in one step of 30. It cannot get ahead by this, which [had untaught its labels](one-lane.md) |
 
+## Slow devices' own labels
+
+`python -m benchmarks.robustness.latecomers FOLDER --data DATA --case slow`, with [legs that take turns](legs-take-turns.md), one seed. A figure is good to about 5 points.
+
+| % of test questions right | Their own intents: when quick | When slow | The fleet's intents: when quick | When slow |
+| --- | --- | --- | --- | --- |
+| 40 devices of 100 examples | 84 | **93** | 76 | 74 |
+| 300 of 40 | 86 to 88, on earlier code | **94** | 87, likewise | 86 |
+
+Slow devices now train mostly at the end, beside rehearsal, so later steps do not unteach their labels.
+
 ## A slow device's first leg
 
 It is planned before the device is known to be slow. Ending it gets the light plan, and costs 13 s of handshakes, downloads and an upload.

@@ -536,13 +536,13 @@ def test_a_late_device_catches_up_in_no_fewer_than_half_a_nights_passes():
 
 def test_a_small_devices_last_leg_ends_within_a_few_steps_of_its_cluster():
     load = Load(8115, 96, trained=6900)
-    assert pass_examples(35, 14, load, 16) == 1 > closing_pass_examples(14, 0, load._replace(trained=6000), 16)
-    assert closing_pass_examples(14, 900, load, 16) == 3
+    assert 2 > pass_examples(35, 14, load, 16) > closing_pass_examples(14, 0, load._replace(trained=3000), 16)
+    assert closing_pass_examples(14, 900, load, 16) == 6
 
 
 def test_sixteen_that_rehearse_make_a_step_of_the_usual_size():
     load = Load(16_384, 64)
-    assert 16 * rehearsal_pass_examples(256, load, 16) == 64 * pass_examples(256, 256, load, 16)
+    assert 16 * rehearsal_pass_examples(256, load, 16) == 32 * pass_examples(256, 256, load, 16)
 
 
 def test_a_device_that_waits_in_one_cluster_is_not_at_work_in_a_leg_that_it_gave_up_in_another():

@@ -1,7 +1,7 @@
 """Decides how large a step may be.
 
-Coordinators size a small cluster's passes so that one of each leg makes a useful step. A large cluster has more to
-offer than that, so its steps close at a quota, which keeps them even. journal/one-lane.md has the figures.
+Coordinators size a small cluster's passes so that one of each leg makes a useful step. A larger cluster's steps close
+at a quota, so some legs send their passes while the others' are in a step. journal/legs-take-turns.md has the figures.
 """
 
 import math
@@ -11,8 +11,8 @@ from typing import NamedTuple
 from fleettune.model.recipe import PASSES_A_STEP
 from fleettune.wire.steps import Callee
 
-ROOTS = 2.0
-"""The quota, in roots of the night's examples. Larger steps keep engines busier, and fewer steps learn less."""
+MOST_ROOTS = 2.0
+"""The largest quota, in roots of the night's examples. Larger steps keep engines busier, and fewer steps learn less."""
 MOST_TOKENS = 1_000_000
 MOST_TURNS = 3
 """A step that waits for a slow pass may grow to so many usual ones. More would cost loss, and fewer the slow turns."""
@@ -39,7 +39,8 @@ def size_of_step(legs: int, has_rehearsal: bool, night_examples: float, example_
     if legs <= PASSES_A_STEP:
         return Size(turns=MOST_TURNS)
     most_examples = MOST_TOKENS / example_tokens
-    quota = max(int(min(ROOTS * math.sqrt(night_examples), most_examples)), PASSES_A_STEP)
+    roots = min(max(legs / 2 / PASSES_A_STEP, 1.0), MOST_ROOTS)
+    quota = max(int(min(roots * math.sqrt(night_examples), most_examples)), PASSES_A_STEP)
     return Size(quota=quota, turns=MOST_TURNS, stretch=min(max(most_examples / quota, 1.0), MOST_TURNS))
 
 

@@ -9,8 +9,8 @@ from fleettune.errors import UserError
 from fleettune.model.arrays import Floats
 from fleettune.model.config import ModelConfig
 
-PASSES_A_STEP = 64
-"""About how many devices' passes meet in one step, in a cluster that has that many."""
+PASSES_A_STEP = 32
+"""How many devices' passes make a useful step, in a cluster that has that many."""
 MOST_EPOCHS = 10
 MIXED_DEVICES = 16
 """A step of so many devices is a fair mixture of a cluster's data."""

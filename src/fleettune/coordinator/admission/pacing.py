@@ -43,12 +43,13 @@ def passes_a_night(load: Load) -> float:
 
     A useful step grows with the root of the data. But the night has at least as many steps as its neediest device
     needs passes, or that one would be left alone. No claim counts for more than the mean device's examples, one a pass.
+    The largest steps have the passes of two useful ones.
     """
     devices = max(load.devices, 1)
     in_a_step = min(devices, PASSES_A_STEP)
     useful = load.mean * in_a_step / math.sqrt(max(load.examples, 1) * load.epochs)
     steps_needed = min(load.most_passes, load.mean)
-    return max(useful, steps_needed * in_a_step / devices)
+    return max(useful, steps_needed * min(devices, 2 * PASSES_A_STEP) / devices)
 
 
 def _passes_of_new_work(load: Load) -> float:
