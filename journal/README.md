@@ -81,6 +81,8 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [One lane](one-lane.md): slow devices' passes in the same sum as the others', a budget for their waits, a quota for steps, and what that costs quick devices.
 - [The pilot after one lane](the-pilot-after-one-lane.md): 400 devices on a quiet machine, where the new step is slower than the old, and where its time goes.
 - [Engines that pull](pulling.md): useful time from 70 to 98% at 1B sizes, a cheaper head, memory for 20,000 legs, and why one task and the pilot miss their aims.
+- [A budget for slow devices' waits](a-budget-for-waits.md): how they delay the others by a tenth at most, what each rule is for, and their own labels.
+- [Legs take turns](legs-take-turns.md): half of a cluster in each step, why the pilot still misses its aim, and orders that name only what has changed.
 - [One trip or two](one-trip-or-two.md): why the loss stays on the device, and how the waits are to go.
 - [Sixteen tokens](sixteen-tokens.md): a prediction in 64 bytes, its cost in loss, and what it asks of engines and devices.
 - [The optimizer's step](the-optimizers-step.md): roots without eigenvectors, and what is left of a product's fixed cost.

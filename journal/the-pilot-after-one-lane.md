@@ -49,6 +49,8 @@ The store and the coordinators use about as much CPU a second as before, for a l
 
 ## What to try
 
+[A budget for waits](a-budget-for-waits.md) has what came of these.
+
 - Let quick legs take several passes in any cluster, within the bound on one device's share.
 - Charge a slow pass's wait to the budget wherever no other passes fill it, so that it opens only some steps.
 - Give slow devices a shorter deadline where engines are idle.
