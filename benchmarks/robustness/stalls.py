@@ -54,13 +54,23 @@ def main() -> None:
 @click.argument("folder", type=click.Path(path_type=Path, resolve_path=True))
 @click.option("--model", type=click.Path(path_type=Path, resolve_path=True), help="[default: the small model]")
 @click.option("--devices", default=8, show_default=True)
+@click.option("--examples", default=3000, show_default=True, help="Of each device. The small model needs more.")
 @click.option("--engines", default=2, show_default=True, help="Of each worker.")
 @click.option("--batch", default=4, show_default=True, help="A small one keeps a sound step short on few cores.")
 @click.option("--faults", default=",".join(FAULTS), show_default=True)
 @click.option("--seed", default=1, show_default=True, help="It fixes the data and the faults' order.")
 @click.option("--closing", is_flag=True, help="Strike as a leg ends, when its device needs every role.")
 def run(
-    folder: Path, model: Path | None, devices: int, engines: int, batch: int, faults: str, seed: int, closing: bool
+    folder: Path,
+    *,
+    model: Path | None,
+    devices: int,
+    examples: int,
+    engines: int,
+    batch: int,
+    faults: str,
+    seed: int,
+    closing: bool,
 ) -> None:
     """Strike a night in a new FOLDER. It takes about 15 minutes."""
     network.isolate()
@@ -69,10 +79,11 @@ def run(
     os.chdir(folder)
     sizes = {"devices": devices, "examples": 0, "cores": engines + 1, "computing": 2}
     plain = {"feeds": ("files",), "has_links": False, "blobs": "nodes", "has_a_witness": False, "old_python": None}
-    options = Options(seed=seed, nights=(), model=model, settings=(f"recipe.batch={batch}",), **sizes, **plain)
+    settings = (f"recipe.batch={batch}",)
+    options = Options(seed=seed, nights=(), model=model, settings=settings, declares=True, **sizes, **plain)
     fleet, dice = SoundFleet(options), random.Random(seed)
     for n, name in enumerate(fleet.names):
-        drawn = enumerate(dice.choices(pool_of(TASKS[n % 2]), k=3000 if model else 100_000))
+        drawn = enumerate(dice.choices(pool_of(TASKS[n % 2]), k=examples))
         lines = (json.dumps(each | {"prompt": f"{each['prompt']} {name}.{k}"}) + "\n" for k, each in drawn)
         (fleet.data.feeds[name].folder / "day.jsonl").write_text("".join(lines))
     fleet.switch_on()
