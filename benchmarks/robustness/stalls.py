@@ -105,13 +105,15 @@ def run(
 
 @main.command()
 @click.argument("folders", nargs=-1, type=click.Path(exists=True, path_type=Path))
-def table(folders: list[Path]) -> None:
+@click.option("--gradients", is_flag=True, help="A wait runs from gradient to gradient, past any hand-in.")
+def table(folders: list[Path], gradients: bool = False) -> None:
     """Print each strike's longest wait, and percentiles of each device's longest wait under each strike."""
     longest: dict[str, list[list[float]]] = {}
     every: dict[bool, list[float]] = {False: [], True: []}
     for folder in folders:
         strikes = [line for line in json_lines((folder / "events.jsonl").read_bytes()) if "fault" in line]
-        waits = [list(pairwise(call["t"] for call in its)) for its in progress(folder)]
+        calls = answered(folder, "Backward") if gradients else progress(folder)
+        waits = [list(pairwise(call["t"] for call in its)) for its in calls]
         for this, following in pairwise(strikes):
             near = [[b - a for a, b in its if this["t0"] < b <= following["t0"]] for its in waits]
             whole_s = following["t0"] - this["t0"]

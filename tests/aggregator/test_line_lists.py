@@ -1,5 +1,6 @@
 """Aggregators keep each device's list in a bounded room, and give back exactly the changes that were finished."""
 
+import asyncio
 import os
 
 import pytest
@@ -62,6 +63,22 @@ async def test_a_whole_list_replaces_the_old_one_only_with_its_last_page(lists):
     assert await lists.pages() == [b"old"]
     await lists.add(b"end", is_whole=True, is_first=False)
     assert await lists.pages() == [b"new", b"end"]
+
+
+async def test_devices_that_store_pages_together_each_get_their_own_list_back(lists):
+    names = [f"d{number}" for number in range(40)]
+    await lists.ledger.propose(records.Enroll(names))
+
+    async def add_two(name: str) -> list[bytes]:
+        after = 0
+        for page in b"the same for all", name.encode() * 8:
+            after = (await lists.service.store(name, lists.request(page, after=after))).number
+        return await lists.pages(name)
+
+    stored = await asyncio.gather(*map(add_two, names))
+    assert stored == [[b"the same for all", name.encode() * 8] for name in names]
+    await sweep(lists.store, lists.ledger.latest, but=LINES)
+    assert len(await lists.store.blobs.keys(LINES)) == 41
 
 
 async def test_a_page_that_is_sent_again_is_stored_once(lists):

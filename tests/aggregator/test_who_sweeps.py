@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fleettune.aggregator import server
+from fleettune.ledger.state import State
 from fleettune.store.presence import Member
 
 
@@ -29,6 +30,6 @@ async def test_others_sweep_and_compact_now_and_then_in_case_the_first_cannot(se
         monkeypatch.setattr(server, chore, AsyncMock(side_effect=InterruptedError(chore)))
     peers = roster(a=False, b=False)
     with pytest.raises(InterruptedError, match="sweep"):
-        await asyncio.wait_for(server._keep_sweeping(second, Mock(), peers), 10)
+        await asyncio.wait_for(server._keep_sweeping(second, Mock(state=State()), peers), 10)
     with pytest.raises(InterruptedError, match="compact"):
         await asyncio.wait_for(server._keep_compacting(second, Mock(), peers, Mock()), 10)

@@ -41,6 +41,20 @@ async def until_sure(nodes, *indices):
                 await asyncio.sleep(0.02)
 
 
+async def test_blobs_that_are_put_together_need_two_nodes_and_reach_the_third_by_repair(nodes):
+    labelled = [(f"half.{number}", bytes([number])) for number in range(20)]
+    await nodes.stop(C)
+    keys = await (blobs := nodes.client()).put_all(labelled)
+    assert len(nodes.files(A)) == len(nodes.files(B)) == 20
+    await nodes.start(C)
+    await until(lambda: len(nodes.files(C)) == 20)
+    await nodes.stop(A, B)
+    assert [await blobs.get(key) for key in keys] == [data for _, data in labelled]
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(quorum, "PATIENCE_S", 0.5)
+        assert await is_unavailable(blobs.put_all([("half.77", b"on one"), ("half.78", b"on one")]))
+
+
 async def is_unavailable(call) -> bool:
     try:
         await call

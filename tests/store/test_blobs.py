@@ -46,6 +46,26 @@ def settings(request, place, tmp_path):
 
 
 @everywhere
+async def test_small_blobs_that_are_put_together_are_read_and_deleted_one_by_one(tmp_path, settings):
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        blobs, other, contents = nodes.client(), nodes.client(), [os.urandom(size) for size in (5, 0, 70_000, 9)]
+        earlier = await blobs.put("half.2", contents[2])
+        labelled = [(f"half.{number}", data) for number, data in enumerate(contents)]
+        *keys, twin, page = await blobs.put_all([*labelled, labelled[0], ("lines.1", b"page")])
+        assert (keys[2], twin) == (earlier, keys[0]) and [await other.get(key) for key in keys] == contents
+        assert await other.keys(but="lines") == keys and await other.keys("lines") == [page]
+        assert len(list(tmp_path.rglob(f"{earlier}*"))) <= 3 and await other.scrub() == []
+
+        await blobs.delete(keys[0], page)
+        assert await other.keys() == keys[1:] and await blobs.put_all([]) == []
+        await until(lambda: not list(tmp_path.rglob(f"{keys[0]}*")))
+        for path in tmp_path.rglob(f"{keys[3]}*"):
+            path.write_bytes(b"damaged!!")
+        sound = {} if settings["blobs"].startswith("s3") else {keys[1]: b"", keys[2]: contents[2]}
+        assert await other.get_some(keys) == sound
+
+
+@everywhere
 async def test_blobs_of_any_size_are_put_listed_read_and_deleted(tmp_path, settings):
     async with running_blob_nodes(tmp_path, **settings) as nodes:
         blobs, other = nodes.client(), nodes.client()

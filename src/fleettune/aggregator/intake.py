@@ -9,16 +9,16 @@ import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
+from typing import NamedTuple
 
 from google.protobuf.message import DecodeError
 
-from fleettune.aggregator.updates import UpdateCache, in_turn, unpack_device_update
+from fleettune.aggregator.batches import Batches
+from fleettune.aggregator.updates import UpdateCache, checked_probe, in_turn
 from fleettune.ledger import records
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.spending import Spending
 from fleettune.ledger.state import EPOCH, Leg
-from fleettune.model.adapter import Adapter
-from fleettune.model.probe import probe
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
@@ -37,9 +37,21 @@ MAX_WAITING = 96
 """About two seconds of work. Any more go on to the next aggregator, which is how intake spreads."""
 READERS_A_SLOT = 8
 """Uploads are read apart from the slots, so that slow or silent ones do not hold up those that have arrived."""
+STORED_A_SLOT = 4
+"""Updates go to the store as bytes, which take a quarter of their matrices' room."""
 DEPOT_SHARE = 0.75
 """The most that one depot may take of the readers and free places, so that a leaked token cannot shut the fleet out."""
 _COUNTS = "steps", "examples", "tokens", "answer_tokens"
+
+
+class _Arrival(NamedTuple):
+    leg: Leg
+    factors: bytes
+
+
+class _Stored(NamedTuple):
+    key: str
+    probe: bytes
 
 
 class Intake:
@@ -47,7 +59,8 @@ class Intake:
         self._context = context
         self._ledger = ledger
         self._cache = cache
-        self._slots = asyncio.Semaphore(slots)
+        self._slots = asyncio.Semaphore(STORED_A_SLOT * slots)
+        self._batches = Batches(self._store_all)
         self._readers = asyncio.Semaphore(READERS_A_SLOT * slots)
         self._readers_a_depot = int(DEPOT_SHARE * READERS_A_SLOT * slots)
         self._depot_readers: dict[str, asyncio.Semaphore] = {}
@@ -181,20 +194,40 @@ class Intake:
         return answer
 
     async def _store(self, leg: Leg, receipt: pb.Receipt, request: pb.HandInRequest) -> records.Update:
-        change, checksum = await in_turn(self._check, leg, request.factors)
-        key = await self._context.store.blobs.put(str(Label(HALF, leg.number)), request.factors)
-        self._cache.put(key, change)
+        factors = request.factors  # each reading of the field makes a copy
+        stored = await self._batches.submit(_Arrival(leg, factors), len(factors))
+        if isinstance(stored, Refused):
+            raise stored
         work = records.Work(receipt.steps, receipt.examples, receipt.tokens, receipt.answer_tokens, receipt.seconds)
         loss = request.loss if math.isfinite(request.loss) else 0.0
         spending = Spending(request.spending.round, request.spending.bytes)
-        return records.Update(leg.number, factors=key, work=work, loss=loss, probe=checksum, spending=spending)
+        return records.Update(
+            leg.number, factors=stored.key, work=work, loss=loss, probe=stored.probe, spending=spending
+        )
 
-    def _check(self, leg: Leg, factors: bytes) -> tuple[Adapter, bytes]:
-        with refusing_bad_tensors():
-            change = unpack_device_update(self._context.base.config, leg.assignment.plan, factors)
-        if self._context.guarantee and probe(change).any():
-            raise Refused(Reason.MALFORMED, "privacy.epsilon freezes the devices' layers, so an update must be empty")
-        return change, probe(change).astype("<f4").tobytes()
+    async def _store_all(self, arrivals: list[_Arrival]) -> list[_Stored | Refused]:
+        """Stores the sound ones together. Their records then reach the log together too, and share its sync."""
+        verdicts = await in_turn(lambda: [*map(self._check, arrivals)])
+        sound = [each for each, verdict in zip(arrivals, verdicts, strict=True) if not isinstance(verdict, Refused)]
+        blobs = [(str(Label(HALF, each.leg.number)), each.factors) for each in sound]
+        keys = await self._context.store.blobs.put_all(blobs)
+        for each, key in zip(sound, keys, strict=True):
+            cluster = self._ledger.state.clusters.get(each.leg.assignment.cluster)
+            if cluster and cluster.owner == self._context.name:
+                self._cache.put(key, each.factors)
+        next_key = iter(keys)
+        return [each if isinstance(each, Refused) else _Stored(next(next_key), each) for each in verdicts]
+
+    def _check(self, arrival: _Arrival) -> bytes | Refused:
+        """Returns the update's probe, or why it is refused."""
+        try:
+            with refusing_bad_tensors():
+                checksum = checked_probe(self._context.base.config, arrival.leg.assignment.plan, arrival.factors)
+        except Refused as refusal:
+            return refusal
+        if self._context.guarantee and checksum.any():
+            return Refused(Reason.MALFORMED, "privacy.epsilon freezes the devices' layers, so an update must be empty")
+        return checksum.astype("<f4").tobytes()
 
     async def _to_the_end(self, deciding: Awaitable[Answer]) -> Answer:
         """Finishes even if the device hangs up, or it could store any number of blobs for a leg that is never answered.

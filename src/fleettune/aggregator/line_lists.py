@@ -5,6 +5,7 @@ import hashlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from fleettune.aggregator.batches import Batches
 from fleettune.ledger import line_lists
 from fleettune.ledger.records import LineList, ListBlob
 from fleettune.ledger.rules import Rejected
@@ -25,6 +26,8 @@ class ListService:
     def __init__(self, store: Store, ledger: Ledger) -> None:
         self._store, self._ledger = store, ledger
         self._repaid_at: dict[str, float] = {}
+        self._puts = Batches(store.blobs.put_all)
+        self._reads = Batches(self._read_some)
 
     async def fetch(self, name: str, request: pb.FetchListRequest) -> pb.FetchListReply:
         """Returns the device's position, its saved legs that the list does not tell of, and one blob of the list."""
@@ -48,18 +51,27 @@ class ListService:
         """Adds a page to the list. It finishes even if the device hangs up, so that no blob is left unrecorded."""
         if not 0 < len(request.page) <= PAGE_BYTES:
             raise Refused(Reason.MALFORMED, f"a page of a list has from 1 to {PAGE_BYTES} bytes")
-        await self._ledger.up_to_date()
         page = hashlib.sha256(request.page).digest()[:8]
-        if self._enrolled(name).lines.page != page:
+        if not self._would_take(name, request, page):
+            await self._ledger.up_to_date()
+        if self._would_take(name, request, page):
             with _trying_again():
                 await asyncio.shield(self._add(name, request, page))
         lines = self._enrolled(name).lines
         return pb.StoreListReply(number=lines.number if lines.page == page else 0)
 
+    def _would_take(self, name: str, request: pb.StoreListRequest, page: bytes) -> bool:
+        """By a state that may lag. The ledger judges a yes anew, so only a no needs the latest state."""
+        state = self._ledger.state
+        device = state.devices.get(name)
+        if device is None or device.lines.page == page:
+            return False
+        return not line_lists.why_not_store(
+            state, device, era=request.era, position=request.position, after=request.after
+        )
+
     async def _add(self, name: str, request: pb.StoreListRequest, page: bytes) -> None:
         state, device = self._ledger.state, self._enrolled(name)
-        if line_lists.why_not_store(state, device, era=request.era, position=request.position, after=request.after):
-            return
         blobs = list(device.lines.draft)
         if request.is_first:
             blobs = [] if request.is_whole else list(device.lines.blobs)
@@ -71,11 +83,11 @@ class ListService:
         # Joining blobs of like sizes keeps them few, and writes each byte only a few times.
         while blobs and blobs[-1].size <= min(2 * len(data), PIECE_BYTES - len(data)):
             try:
-                data = await self._store.blobs.get(blobs[-1].key) + data
+                data = await self._read(blobs[-1]) + data
             except BlobMissing:  # `scrub` reports it, and the device need not wait for that
                 break
             blobs.pop()
-        key = await self._store.blobs.put(str(Label(LINES, number)), data)
+        key = await self._puts.submit((str(Label(LINES, number)), data), len(data))
         record = LineList(
             device=name,
             era=request.era,
@@ -88,6 +100,13 @@ class ListService:
         )
         if isinstance(verdict := await self._ledger.propose(record), Rejected):
             raise TryAgain(verdict.why)
+
+    async def _read(self, blob: ListBlob) -> bytes:
+        return await self._reads.submit(blob.key, blob.size) or await self._store.blobs.get(blob.key)
+
+    async def _read_some(self, keys: list[str]) -> list[bytes | None]:
+        found = await self._store.blobs.get_some(keys)
+        return [*map(found.get, keys)]
 
     def _count_page(self, name: str) -> None:
         now = self._ledger.now()

@@ -2,15 +2,16 @@
 
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
 from fleettune.ledger.state import Saved
 from fleettune.model.adapter import VERSION_CODEC, pack, unpack
-from fleettune.model.arrays import Adapter, Factors
+from fleettune.model.arrays import Adapter, Factors, Floats
 from fleettune.model.config import ModelConfig
 from fleettune.model.muon import Muon, flatten, unflatten
-from fleettune.model.probe import SIZE, probe
+from fleettune.model.probe import SIZE, probe, quick_probe
 from fleettune.progress import note_progress
 
 MOST_EXAMPLES = 1024
@@ -25,6 +26,8 @@ MEMORY = 0.002
 MOST_MOMENTUM = 0.75
 """So an update has a quarter of its effect at once, even if no later step comes."""
 STACKED_RANK = 256
+_LEAST_SQUARE, _MOST_SQUARE = 1e-24, 1e24
+"""Rows whose squared lengths lie between these can be multiplied and summed in float32."""
 ROUNDING = 1e-5
 """A generous bound on a probe's float32 rounding, relative to the size of all that was summed."""
 
@@ -56,6 +59,14 @@ class Merged:
     arithmetic: Arithmetic
 
 
+class _Rows(NamedTuple):
+    """A change to one matrix: the sum of its rows' products, each times its scale."""
+
+    a_RI: Floats
+    b_RO: Floats
+    scales_R: np.ndarray
+
+
 class Merge:
     """One cluster's merges. It can begin again from any version."""
 
@@ -65,16 +76,18 @@ class Merge:
         self._config, self.optimizer = config, Muon(lower_layers)
         self._parameters = flatten(lower_layers)
         self._gradient, self._momentum = np.zeros_like(self._parameters), np.zeros_like(self._parameters)
-        self._stack: list[Adapter] = []
+        self._stack: list[dict[tuple[int, str], _Rows]] = []
         self._sum_probe, self._summed_size = np.zeros(SIZE), 0.0
         self._stacked_tokens = self._stepped_tokens = 0.0
 
     def add(self, change: Adapter, examples: int, weight: float = 1.0, answer_tokens: float = 1.0) -> float:
         """Stacks an update, and returns what it was multiplied by. That is 0 if it is empty."""
-        size, wanted = _size(change), weight * math.sqrt(min(examples, MOST_EXAMPLES))
+        (rows, size), wanted = _measured(change), weight * math.sqrt(min(examples, MOST_EXAMPLES))
         if not (size > 1e-30 and wanted > 0):
             return 0.0
-        self._stack.append({key: _scaled(factors, wanted / size) for key, factors in change.items()})
+        for each in rows.values():
+            each.scales_R[:] *= wanted / size
+        self._stack.append(rows)
         self._stacked_tokens += examples * weight * answer_tokens
         self._summed_size += wanted * math.sqrt(1e3)
         if sum(len(next(iter(each.values())).a_RI) for each in self._stack) >= STACKED_RANK:
@@ -90,7 +103,7 @@ class Merge:
         layers, rank = range(max(self.version)[0] + 1), len(self.version[0, "down"].a_RI)
         self.version = unpack(packed, self._config, layers, rank, VERSION_CODEC)
         version_probe, rounding = probe(self.version), ROUNDING * math.sqrt(SIZE)
-        tolerances = rounding * self._summed_size, rounding * _size(self.version)
+        tolerances = rounding * self._summed_size, rounding * _measured(self.version)[1]
         arithmetic = Arithmetic(self._sum_probe, version_probe - parent_probe, version_probe, *tolerances, *moved)
         self._sum_probe, self._summed_size = np.zeros(SIZE), 0.0
         return Merged(packed, arithmetic)
@@ -102,10 +115,10 @@ class Merge:
         gradients = unflatten(self._gradient, self.version)
         for key, (a_RI, b_RO) in unflatten(self._parameters, self.version).items():
             note_progress()
-            a_KI, b_KO = (np.concatenate(parts) for parts in zip(*(each[key] for each in self._stack), strict=True))
-            gradients[key].a_RI[:] -= b_RO @ b_KO.T @ a_KI
-            gradients[key].b_RO[:] -= a_RI @ a_KI.T @ b_KO
-            self._sum_probe += probe({key: Factors(a_KI, b_KO)})
+            a_KI, b_KO, scales_K = map(np.concatenate, zip(*(each[key] for each in self._stack), strict=True))
+            gradients[key].a_RI[:] -= (b_RO @ b_KO.T * scales_K).astype(np.float32) @ a_KI
+            gradients[key].b_RO[:] -= (a_RI @ a_KI.T * scales_K).astype(np.float32) @ b_KO
+            self._sum_probe += quick_probe(key, Factors(a_KI, b_KO), scales_K)
         self._stack.clear()
 
     def _step(self, rate: float) -> tuple[float, tuple[float, float]]:
@@ -129,20 +142,33 @@ def answer_tokens_of(saved: Saved, is_done: bool) -> float:
     return min(tokens, max(LAST_SHARE * tokens, 1.0)) if may_be_last else tokens
 
 
-def _scaled(factors: Factors, scale: float) -> Factors:
-    """The product times the scale, with rows of `a` of length one, so that no value leaves float32's range."""
-    a_RI, b_RO = (factor.astype(np.float64) for factor in factors)
-    lengths_R1 = np.linalg.norm(a_RI, axis=1, keepdims=True)
-    a_RI, b_RO = a_RI / np.maximum(lengths_R1, 1e-300), b_RO * (lengths_R1 * scale)
-    return Factors(a_RI.astype(np.float32), b_RO.astype(np.float32))
+def _measured(adapter: Adapter) -> tuple[dict[tuple[int, str], _Rows], float]:
+    """Returns its rows, and the products' norm.
 
-
-def _size(adapter: Adapter) -> float:
-    """The products' norm. Huge rows that cancel would still flood the sum with rounding, so they count too."""
-    energy = 0.0
-    for factors in adapter.values():
+    Huge rows that cancel would still flood the sum with rounding, so they count too.
+    """
+    rows, energy = {}, 0.0
+    for key, factors in adapter.items():
         note_progress()
-        a_RI, b_RO = (factor.astype(np.float64) for factor in factors)
-        overlaps_RR = (a_RI @ a_RI.T) * (b_RO @ b_RO.T)
+        a_RI, a_scales_R, a_overlaps_RR = _in_range(factors.a_RI)
+        b_RO, b_scales_R, b_overlaps_RR = _in_range(factors.b_RO)
+        rows[key] = _Rows(a_RI, b_RO, a_scales_R * b_scales_R)
+        overlaps_RR = a_overlaps_RR * b_overlaps_RR
         energy += max(float(overlaps_RR.sum()), 1e-3 * float(overlaps_RR.trace()))
-    return math.sqrt(energy)
+    return rows, math.sqrt(energy)
+
+
+def _in_range(factor_RW: Floats) -> tuple[Floats, np.ndarray, np.ndarray]:
+    """Returns rows that float32 can work with, the scales that make them the factor's, and the factor's overlaps.
+
+    Rows from training are in range as they are, and are not copied.
+    """
+    with np.errstate(all="ignore"):
+        overlaps_RR = (factor_RW @ factor_RW.T).astype(np.float64)
+    squares_R = overlaps_RR.diagonal()
+    if squares_R.min() > _LEAST_SQUARE and squares_R.max() < _MOST_SQUARE:
+        return factor_RW, np.ones(len(factor_RW)), overlaps_RR
+    wide_RW = factor_RW.astype(np.float64)
+    overlaps_RR = wide_RW @ wide_RW.T
+    lengths_R = np.sqrt(overlaps_RR.diagonal())
+    return (wide_RW / np.maximum(lengths_R, 1e-300)[:, None]).astype(np.float32), lengths_R, overlaps_RR

@@ -1,6 +1,7 @@
 """The aggregator: takes in any update, steps and merges the clusters that it owns, and stands by for the others."""
 
 import asyncio
+import itertools
 import logging
 import time
 from contextlib import suppress
@@ -24,6 +25,7 @@ from fleettune.store.compaction import compact
 from fleettune.store.context import Context, running, start_duty
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
+from fleettune.store.labels import LINES
 from fleettune.store.pins import Pins
 from fleettune.store.presence import LATE_AFTER_S, Member, Roster, announce, beat
 from fleettune.store.reach import StoreReach
@@ -37,6 +39,8 @@ from fleettune.wire.tree import Tree
 log = logging.getLogger(__name__)
 
 SWEEP_EVERY_S, TURNS_APART = 5, 12
+DEVICES_A_TURN = 1000
+"""Sweeping lists takes longer with each device, so a fleet of 100,000 has that done in one turn of a hundred."""
 FULL_LATELY_S = 20
 MAX_SLOTS = 16
 """More updates at once than this gain nothing: intake is then bound by the processor, not by the store's delay."""
@@ -143,12 +147,13 @@ async def _own_clusters(
             await asyncio.sleep(0.1)
 
 
-async def _keep_sweeping(context: Context, ledger: Ledger, peers: Roster) -> NoReturn:
+async def _keep_sweeping(context: Context, ledger: Ledger, peers: Roster) -> None:
     pins = await Pins.on(context.store.bus)
-    while True:
+    for turn in itertools.count(1):
         await _wait_for_turn(context, peers)
+        are_lists_due = turn % (1 + len(ledger.state.devices) // DEVICES_A_TURN) == 0
         try:
-            await sweep(context.store, ledger.latest, pins)
+            await sweep(context.store, ledger.latest, pins, "" if are_lists_due else LINES)
         except StoreUnavailable as error:
             log.warning("Blobs that are no longer needed were not deleted. %s", error)
 

@@ -1,5 +1,7 @@
 """What the ledger needs of the blobs, and how it goes on when a restored backup lacks some of them."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from fleettune.ledger import line_lists, replay, stints
@@ -12,13 +14,25 @@ _LOST = "the update was saved, but is not in the backup that has been restored"
 
 
 def needed_blobs(state: State) -> set[str]:
+    return clusters_blobs(state) | lists_blobs(state)
+
+
+def needed_among(state: State, keys: Iterable[str]) -> set[str]:
+    """Returns those of the keys that are needed. It looks at every device only if some key is no cluster's."""
+    others = set(keys) - clusters_blobs(state)
+    return set(keys) - (others - lists_blobs(state) if others else others)
+
+
+def lists_blobs(state: State) -> set[str]:
+    return {key for device in state.devices.values() for key in line_lists.blobs_of(device)}
+
+
+def clusters_blobs(state: State) -> set[str]:
     keys: set[str] = set()
     for cluster in state.clusters.values():
         keys |= {cluster.evaluation_set, *(key for version in cluster.versions for key in version.blobs)}
         keys |= {version.weights for version in cluster.former_releases}
         keys |= {saved.update.factors for saved in cluster.pending.values()}
-    for device in state.devices.values():
-        keys |= line_lists.blobs_of(device)
     return keys - {""}
 
 

@@ -5,7 +5,7 @@ from functools import lru_cache
 
 import numpy as np
 
-from fleettune.model.arrays import Adapter, Floats
+from fleettune.model.arrays import Adapter, Factors, Floats
 
 SIDE = 8
 SIZE = SIDE * SIDE
@@ -21,6 +21,14 @@ def probe(adapter: Adapter) -> np.ndarray:
     return total_SS.ravel()
 
 
+def quick_probe(key: tuple[int, str], factors: Factors, scales_R: np.ndarray | float = 1.0) -> np.ndarray:
+    """As `probe` of one matrix whose rows' products have those scales. The long sums are in float32, so it is several
+    times quicker, and is off by about a millionth of those products."""
+    left_OS, right_IS = _directions(key, factors.b_RO.shape[1], factors.a_RI.shape[1], np.float32)
+    left_SR = (factors.b_RO @ left_OS).T.astype(np.float64) * scales_R
+    return (left_SR @ (factors.a_RI @ right_IS)).ravel()
+
+
 def flat_probe(values: Floats, first: int = 0, whole: int = 0) -> np.ndarray:
     """`FLAT_SIZE` sums of the factors' own values, laid end to end. So the probes of steps add up.
 
@@ -31,8 +39,10 @@ def flat_probe(values: Floats, first: int = 0, whole: int = 0) -> np.ndarray:
 
 
 @lru_cache(16)  # those of all layers would take 19 MB in each engine, at 135M
-def _directions(key: tuple[int, str], outputs: int, inputs: int) -> tuple[np.ndarray, np.ndarray]:
+def _directions(
+    key: tuple[int, str], outputs: int, inputs: int, kind: type = np.float64
+) -> tuple[np.ndarray, np.ndarray]:
     # Signs from a bit generator's raw stream, which numpy keeps the same from release to release.
     bits = np.random.PCG64(zlib.crc32(f"{key[0]}.{key[1]}".encode())).random_raw((outputs + inputs, SIDE))
-    signs = np.where(bits & np.uint64(1), 1.0, -1.0)
+    signs = np.where(bits & np.uint64(1), 1.0, -1.0).astype(kind, copy=False)
     return signs[:outputs], signs[outputs:]

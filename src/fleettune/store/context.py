@@ -13,7 +13,7 @@ import msgspec
 
 from fleettune.errors import UserError
 from fleettune.ledger.records import Envelope, PrivacyWish, ServerTerm, Terms, encode
-from fleettune.ledger.recovery import needed_blobs
+from fleettune.ledger.recovery import needed_among
 from fleettune.ledger.state import State
 from fleettune.model.base import BaseModel
 from fleettune.model.footprint import longest_piece_s
@@ -115,7 +115,9 @@ class Context:
     def member(self, **details: Any) -> Member:
         details |= {"peer_address": self.peer_address, "sizes": self.sizes, "term": self.term}
         if (ledger := self.vitals.ledger) and (missed := self.store.blobs.missed):
-            details["lost_blobs"] = sorted(needed_blobs(ledger.state).intersection(missed))
+            details["lost_blobs"] = sorted(needed_among(ledger.state, missed))
+            missed.clear()  # garbage is never needed again, and each look for it would pass over the whole fleet
+            missed.extend(details["lost_blobs"])
         role, draining = self.credentials.role, self.stopping.is_set()
         member = Member(role, self.name, self.address, self.boot, draining, dict(meters.refusals), **details)
         self.vitals.member, self.vitals.beat_at = member, time.monotonic()

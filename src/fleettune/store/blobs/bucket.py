@@ -2,7 +2,7 @@
 
 import asyncio
 import tomllib
-from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Iterator, Mapping
 from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -74,6 +74,10 @@ class Bucket:
                 await self._store.put_async(name, b"".join([each async for each in pieces]), use_multipart=False)
             else:
                 await self._store.put_async(name, pieces, chunk_size=_PART_BYTES, max_concurrency=4)
+
+    async def put_all(self, blobs: Mapping[str, bytes]) -> None:
+        with _as_os_error():
+            await asyncio.gather(*(self._store.put_async(*each, use_multipart=False) for each in blobs.items()))
 
     async def get(self, name: str) -> tuple[int, AsyncGenerator[bytes, None]]:
         with _as_os_error():

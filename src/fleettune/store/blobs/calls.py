@@ -9,8 +9,9 @@ import re
 import ssl
 import struct
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from enum import Enum
+from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -27,6 +28,8 @@ PROTOCOL = "blobs/1"
 SILENCE_S = 10.0
 BEAT = bytes(4)
 PIECE_BYTES = 1 << 20
+BATCH_BLOBS, BATCH_BYTES = 32, 2 << 20
+"""The most in one call that carries several blobs. A node holds those whole, and a lone blob only piece by piece."""
 NODES, FOLDER = "nodes", "folder"
 """The places for blobs, besides a bucket's URL."""
 OWED = -1
@@ -54,14 +57,38 @@ class Request(msgspec.Struct, frozen=True):
     """A blob's name is STORE/KEY. On replicas, a copy of it is named STORE/KEY@ID."""
 
     verb: Literal[
-        "report", "upgrading", "claim", "place", "health", "put", "has", "get", "check", "list", "deleted", "delete"
+        "report",
+        "upgrading",
+        "claim",
+        "place",
+        "health",
+        "put",
+        "has",
+        "get",
+        "gather",
+        "check",
+        "list",
+        "copies",
+        "compare",
+        "deleted",
+        "delete",
     ]
+    """`gather` reads those of several small blobs that the node has, `copies` lists only the blobs that are named, and
+    `compare` only the shards whose digests differ."""
     place: str = ""
     """Where the caller believes the blobs to be. A node that keeps them elsewhere refuses."""
     name: str = ""
     """For a listing, how the names begin."""
     names: list[str] = []
-    size: int = 0
+    sizes: list[int] = []
+    """For a put, those of `names`. Their bytes follow one another."""
+    but: str = ""
+    """For a listing, how the names begin that it leaves out."""
+    digests: dict[str, int] = {}
+
+    @property
+    def size(self) -> int:
+        return sum(self.sizes)
 
 
 class Status(Enum):
@@ -81,9 +108,20 @@ class Reply(msgspec.Struct):
     used: int = 0
     stores: list[str] = []
     """Those whose blobs clients have asked for."""
+    shards: list[str] = []
+    """Those that a comparison has listed."""
     size: int = 0
     data: bytes = b""
     """Travels after the reply."""
+
+
+def leave_out(sizes: dict[str, int], start: str) -> dict[str, int]:
+    """Returns a listing without the names that begin so, if a start is given."""
+    return {name: size for name, size in sizes.items() if not name.startswith(start)} if start else sizes
+
+
+def cut_up(data: bytes, sizes: Iterable[int]) -> list[bytes]:
+    return [data[start:stop] for start, stop in pairwise(accumulate(sizes, initial=0))]
 
 
 def tls_for(credentials_folder: Path) -> ssl.SSLContext:

@@ -9,11 +9,11 @@ third node's claim.
 import asyncio
 import logging
 import secrets
-from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import TYPE_CHECKING, NoReturn
 
-from fleettune.store.blobs.calls import Peer, Request, Status
+from fleettune.store.blobs.calls import Peer, Request, Status, leave_out
 from fleettune.store.blobs.quorum import PATIENCE_S
 from fleettune.store.blobs.replica import whole
 from fleettune.store.identity import identity_of
@@ -44,11 +44,19 @@ class ClaimedBucket:
         await self._check()
         await self._bucket.put(name, size, pieces)
 
+    async def put_all(self, blobs: Mapping[str, bytes]) -> None:
+        await self._check()
+        await self._bucket.put_all(blobs)
+
+    async def get_all(self, names: Iterable[str]) -> dict[str, bytes]:
+        """Returns none, since a bucket gains nothing by being asked for several at once."""
+        return {}
+
     async def get(self, name: str) -> tuple[int, AsyncGenerator[bytes, None]]:
         return await self._bucket.get(name)
 
-    async def sizes(self, start: str) -> dict[str, int]:
-        return await self._bucket.sizes(start)
+    async def sizes(self, start: str, but: str = "") -> dict[str, int]:
+        return leave_out(await self._bucket.sizes(start), but)
 
     async def delete(self, names: Iterable[str]) -> None:
         await self._check()

@@ -16,7 +16,6 @@ from fleettune.store.blobs.calls import (
     KEY,
     LABEL,
     NODES,
-    OWED,
     PIECE_BYTES,
     THE_UPGRADE,
     UPGRADING,
@@ -24,9 +23,10 @@ from fleettune.store.blobs.calls import (
     Reply,
     Request,
     Status,
+    cut_up,
     tls_for,
 )
-from fleettune.store.blobs.quorum import Poll
+from fleettune.store.blobs.quorum import HEDGE_S, Poll
 from fleettune.store.errors import BlobMissing, StoreFull
 from fleettune.store.layout import NODES_PER_GROUP, Address
 
@@ -68,15 +68,26 @@ class Blobs:
 
         Putting a blob again takes no more room, whether the earlier put failed or not.
         """
-        key, place = await key_of(label, data), await self.place()
-        group = self._writers_of(key)
-        async with self._writing:
-            name = await self._copy_for(key) if place == NODES else self._name(key)
-            await self._write(group, Request("put", place, name, size=len(data)), data)
-        if place == NODES:  # the first could have lost its disk, and compared lists, before any peer had the blob
-            await self._write(group, Request("has", place, name))
-        self._unconfirmed.pop(key, None)
-        return key
+        return (await self.put_all([(label, data)]))[0]
+
+    async def put_all(self, blobs: Sequence[tuple[str, bytes]]) -> list[str]:
+        """As `put` for each label and its bytes, in about the calls of one. Several may have `BATCH_BYTES` in all."""
+        keys, place = [await key_of(*each) for each in blobs], await self.place()
+        contents = {key: data for key, (_, data) in zip(keys, blobs, strict=True)}
+        shares = [(group, [key for key in contents if self._writers_of(key) is group]) for group in self._groups]
+
+        async def put_share(group: list[Peer], own: list[str]) -> None:
+            async with self._writing:
+                names = await self._copies_for(group, own) if place == NODES else [*map(self._name, own)]
+                request = Request("put", place, names=names, sizes=[len(contents[key]) for key in own])
+                await self._write(group, request, b"".join(contents[key] for key in own))
+            if place == NODES:  # the first could have lost its disk, and compared lists, before any peer had the blob
+                await self._write(group, Request("has", place, names=names))
+
+        await asyncio.gather(*(put_share(group, own) for group, own in shares if own))
+        for key in contents:
+            self._unconfirmed.pop(key, None)
+        return keys
 
     async def secure(self, key: str) -> bool:
         """Makes a listed blob as safe as one whose put has just returned, or says False if it finds no sound copy.
@@ -122,6 +133,21 @@ class Blobs:
         self.missed.append(key)
         raise BlobMissing(f"The store has no sound copy of {key}.")
 
+    async def get_some(self, keys: Sequence[str]) -> dict[str, bytes]:
+        """Returns those of these small blobs that one node of each group supplies at once. `get` finds any other."""
+        place, found = await self.place(), {}
+        for group in self._groups:
+            own = {self._name(key): key for key in keys if KEY.fullmatch(key) and self._group_of(key) is group}
+            if len(own) < 2 or place not in (NODES, FOLDER):
+                continue
+            peer = min(group, key=lambda each: each.troubled_at)
+            async with self._reading:
+                reply = await peer.call(Request("gather", place, names=list(own)), silence_s=HEDGE_S)
+            for name, data in zip(reply.sizes, cut_up(reply.data, reply.sizes.values()), strict=True):
+                if name in own and await _digest(data) == name[-64:]:
+                    found[own[name]] = data
+        return found
+
     async def delete(self, *keys: str) -> None:
         """Nothing else removes a blob. In a folder or a bucket, a paused node may repeat this when it wakes."""
         if not (names := {self._name(key): key for key in keys if KEY.fullmatch(key)}):
@@ -131,22 +157,25 @@ class Blobs:
         for group in self._groups:
             doomed = [name for name in names if self._writers_of(names[name]) is group]
             if doomed and place == NODES:
-                copies, _ = await self._list(group, self._name(""))
-                doomed = [copy for copy in copies if copy.partition("@")[0] in names]
+                copies, _ = await self._list(group, Request("copies", place, names=doomed))
+                doomed = list(copies)
             if doomed:
                 await self._write(group, Request("delete", place, names=doomed))
 
-    async def keys(self, label_start: str = "") -> list[str]:
-        """Every key, or each whose label begins with those words. A blob whose put failed may be among them."""
-        start = self._name(f"{label_start}." if label_start else "")
-        listings = await asyncio.gather(*(self._list(group, start) for group in self._groups))
+    async def keys(self, label_start: str = "", but: str = "") -> list[str]:
+        """Every key, or each whose label begins with those words, and not with `but`.
+
+        A blob whose put failed may be among them.
+        """
+        start, unwanted = self._name(f"{label_start}." if label_start else ""), self._name(f"{but}.") if but else ""
+        request = Request("list", await self.place(), start, but=unwanted)
+        listings = await asyncio.gather(*(self._list(group, request) for group in self._groups))
         keys = {name.partition("@")[0].partition("/")[2] for sizes, _ in listings for name in sizes}
         return sorted(filter(KEY.fullmatch, keys))  # a folder or a bucket may hold other files
 
     async def share_used(self) -> float:
         """Of the quota, in the group that is fullest."""
-        listings = await asyncio.gather(*(self._list(group, self._name("")) for group in self._groups))
-        return max(sum(size for size in sizes.values() if size != OWED) / quota for sizes, quota in listings)
+        return max(await asyncio.gather(*map(self._share_used_in, self._groups)))
 
     async def scrub(self, needed: Callable[[], Awaitable[set[str]]] | None = None) -> list[str]:
         """Has every copy read and hashed where it lies, and names what is still lacking after a moment for repair.
@@ -234,18 +263,30 @@ class Blobs:
         """None stands for a folder or a bucket, which any node reads."""
         return self._group_of(key) if self._place == NODES else [None]
 
-    async def _copy_for(self, key: str) -> str:
-        """The name under which to put a blob on the nodes: that of an earlier put, unless that copy is deleted."""
-        group, start = self._group_of(key), f"{self._name(key)}@"
-        request = Request("list", NODES, start)
+    async def _share_used_in(self, group: list[Peer]) -> float:
+        if await self.place() != NODES:
+            sizes, quota = await self._list(group, Request("list", self._place, self._name("")))
+            return sum(sizes.values()) / quota
+        request = Request("health", name=self._name(""))
+        poll = await self._ask(group, request, lambda poll: poll.count(Status.OK) >= _MAJORITY, NODES_PER_GROUP)
+        return max(reply.used / reply.quota for reply in poll.replies.values() if reply.status is Status.OK)
+
+    async def _copies_for(self, group: list[Peer], keys: list[str]) -> list[str]:
+        """The names under which to put blobs on the nodes: those of earlier puts, unless these copies are deleted."""
+        request = Request("copies", NODES, names=[*map(self._name, keys)])
         poll = await self._ask(group, request, lambda poll: poll.count(*_ANSWERS) >= _MAJORITY, NODES_PER_GROUP)
         earlier = {copy for reply in poll.replies.values() for copy in reply.sizes}
-        earlier |= {self._unconfirmed[key]} if key in self._unconfirmed else set()
+        earlier |= {self._unconfirmed[key] for key in keys if key in self._unconfirmed}
         earlier -= await self._deleted_among(group, sorted(earlier))
-        copy = self._unconfirmed[key] = min(earlier, default=start + secrets.token_hex(8))
-        if len(self._unconfirmed) > _UNCONFIRMED_KEPT:
+        copies = []
+        for key in keys:
+            start = f"{self._name(key)}@"
+            own = (copy for copy in earlier if copy.startswith(start))
+            self._unconfirmed[key] = min(own, default=start + secrets.token_hex(8))
+            copies.append(self._unconfirmed[key])
+        while len(self._unconfirmed) > _UNCONFIRMED_KEPT:
             del self._unconfirmed[next(iter(self._unconfirmed))]
-        return copy
+        return copies
 
     async def _write(self, group: list[Peer], request: Request, data: bytes = b"") -> None:
         def is_settled(poll: Poll) -> bool:
@@ -258,14 +299,15 @@ class Blobs:
             ]
             raise StoreFull(f"The store has no room for a blob: {', and '.join(sorted(full))}.")
 
-    async def _list(self, group: list[Peer], start: str) -> tuple[dict[str, int], int]:
-        """The size of each copy whose name begins so, and the quota."""
-        place = await self.place()
-        poll = await self._ask(group, Request("list", place, start), self._is_whole, self._at_once)
+    async def _list(self, group: list[Peer], request: Request) -> tuple[dict[str, int], int]:
+        """The size of each copy that the request asks for, and the quota."""
+        poll = await self._ask(group, request, self._is_whole, self._at_once)
         listings = [reply for reply in poll.replies.values() if reply.status in _ANSWERS]
-        sizes = {name: size for reply in listings for name, size in reply.sizes.items()}
-        if place == NODES:
-            disputed = [name for name in sizes if any(name not in each.sizes for each in listings)]
+        sizes: dict[str, int] = {}
+        for reply in listings:
+            sizes |= reply.sizes
+        if request.place == NODES:
+            disputed = sorted({name for each in listings for name in sizes.keys() - each.sizes.keys()})
             for name in await self._deleted_among(group, disputed):
                 del sizes[name]
         return sizes, min(reply.quota for reply in listings)

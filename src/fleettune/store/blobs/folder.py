@@ -5,14 +5,14 @@ import errno
 import os
 import secrets
 import shutil
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, BinaryIO, TypeVar
 
 from fleettune.errors import UserError
-from fleettune.store.blobs.calls import PIECE_BYTES, is_snapshot, is_store
+from fleettune.store.blobs.calls import BATCH_BYTES, PIECE_BYTES, is_snapshot, is_store
 from fleettune.store.disk_probe import LEAST_ROOM
 from fleettune.wire.files import sync_folder_of
 
@@ -62,10 +62,18 @@ class Folder:
                 if sum(map(len, batch)) >= PIECE_BYTES:
                     await self.write(file.writelines, batch)
                     batch = []
-            await self.write(self._commit, file, batch, draft, self.root / name, kept_free)
+            await self.write(self._commit, file, batch, draft, name, kept_free)
         except BaseException:
             self._writers.submit(_discard, file, draft)
             raise
+
+    async def put_all(self, blobs: Mapping[str, bytes]) -> None:
+        """Writes several small blobs of one store. If it raises, some of them may be there."""
+        await self.write(self._write_all, blobs)
+
+    async def get_all(self, names: Iterable[str]) -> dict[str, bytes]:
+        """Reads those that it can, up to `BATCH_BYTES` in all."""
+        return await self._read(self._read_all, names)
 
     async def get(self, name: str) -> tuple[int, AsyncGenerator[bytes, None]]:
         file = await self._read(self._open, name)
@@ -81,8 +89,8 @@ class Folder:
     async def stores(self) -> list[str]:
         return await self._read(self._stores)
 
-    async def sizes(self, start: str) -> dict[str, int]:
-        return await self._read(self._scan, start)
+    async def sizes(self, start: str, but: str = "") -> dict[str, int]:
+        return await self._read(self._scan, start, but)
 
     async def delete(self, names: Iterable[str]) -> None:
         await self.write(self._unlink, [self.root / name for name in names])
@@ -105,24 +113,61 @@ class Folder:
         if shutil.disk_usage(self.root).free < room:
             raise OSError(errno.ENOSPC, f"the disk of {self.root.resolve()} is full; free space on it")
 
-    def _begin(self, draft: Path, room: int) -> BinaryIO:
+    def _prepare(self, room: int) -> None:
         self._check_is_there()
         self._check_room(room)
         self._drafts.mkdir(parents=True, exist_ok=True)
+
+    def _begin(self, draft: Path, room: int) -> BinaryIO:
+        self._prepare(room)
         return draft.open("xb")
 
-    def _commit(self, file: BinaryIO, rest: list[bytes], draft: Path, path: Path, kept_free: int) -> None:
+    def _commit(self, file: BinaryIO, rest: list[bytes], draft: Path, name: str, kept_free: int) -> None:
         with file:
             file.writelines(rest)
             file.flush()
             os.fsync(file.fileno())
+        self._give_names({name: draft}, kept_free)
+
+    def _write_all(self, blobs: Mapping[str, bytes]) -> None:
+        """Sends every file to the disk before it waits for any, so that they share the file system's commit."""
+        self._prepare(sum(map(len, blobs.values())) + _KEPT_FREE)
+        drafts = {name: self._drafts / secrets.token_hex(8) for name in blobs}
+        try:
+            with ExitStack() as stack:
+                files = [stack.enter_context(draft.open("xb")) for draft in drafts.values()]
+                for file, data in zip(files, blobs.values(), strict=True):
+                    file.write(data)
+                    file.flush()
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                for file in files:
+                    os.fsync(file.fileno())
+            self._give_names(drafts, _KEPT_FREE)
+        except OSError:
+            for draft in drafts.values():
+                draft.unlink(missing_ok=True)
+            raise
+
+    def _give_names(self, drafts: Mapping[str, Path], kept_free: int) -> None:
+        """Moves synced drafts to their names, which are of one store."""
         self._check_room(kept_free)  # other nodes on this disk may have counted on the same room
-        if path.parent not in self._synced or not path.parent.exists():
-            path.parent.mkdir(exist_ok=True)
-            sync_folder_of(path.parent)
-            self._synced.add(path.parent)
-        draft.replace(path)
-        sync_folder_of(path)
+        first = self.root / next(iter(drafts))
+        if first.parent not in self._synced or not first.parent.exists():
+            first.parent.mkdir(exist_ok=True)
+            sync_folder_of(first.parent)
+            self._synced.add(first.parent)
+        for name, draft in drafts.items():
+            draft.replace(self.root / name)
+        sync_folder_of(first)
+
+    def _read_all(self, names: Iterable[str]) -> dict[str, bytes]:
+        found, room = {}, BATCH_BYTES
+        for name in names:
+            with suppress(OSError), (self.root / name).open("rb", buffering=0) as file:
+                if os.fstat(file.fileno()).st_size <= room:
+                    found[name] = file.read()
+                    room -= len(found[name])
+        return found
 
     def _open(self, name: str) -> BinaryIO:
         self._check_is_there()
@@ -136,11 +181,12 @@ class Folder:
         names = [each.name for each in os.scandir(self.root) if is_store(each.name) and each.is_dir()]
         return [name for name in names if name != _DRAFTS]
 
-    def _scan(self, start: str) -> dict[str, int]:
+    def _scan(self, start: str, but: str) -> dict[str, int]:
         sizes = {}
         for store in self._stores():
             for file in os.scandir(self.root / store) if f"{store}/".startswith(start[: len(store) + 1]) else ():
-                if (name := f"{store}/{file.name}").startswith(start):
+                name = f"{store}/{file.name}"
+                if name.startswith(start) and not (but and name.startswith(but)):
                     with suppress(FileNotFoundError):
                         sizes[name] = file.stat().st_size
         return sizes
@@ -148,8 +194,9 @@ class Folder:
     def _unlink(self, paths: list[Path]) -> None:
         for path in paths:
             path.unlink(missing_ok=True)
-        for path in {path.parent: path for path in paths if path.parent.exists()}.values():
-            sync_folder_of(path)
+        for folder, path in {path.parent: path for path in paths}.items():
+            if folder.exists():
+                sync_folder_of(path)
 
 
 def _piece_of(file: BinaryIO, size: int) -> bytes:

@@ -6,7 +6,7 @@ import logging
 import math
 import time
 from collections import Counter
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Coroutine, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Coroutine, Iterable, Mapping
 from contextlib import aclosing, asynccontextmanager, closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,8 +20,9 @@ from fleettune.store.blobs import calls
 from fleettune.store.blobs.calls import FOLDER, NODES, OWED, Peer, Reply, Request, Status
 from fleettune.store.blobs.claim import ClaimedBucket
 from fleettune.store.blobs.folder import Folder, holds_blobs
+from fleettune.store.blobs.inventory import store_of
 from fleettune.store.blobs.quorum import PATIENCE_S
-from fleettune.store.blobs.replica import Replica, has_hash
+from fleettune.store.blobs.replica import Replica, has_hash, whole
 from fleettune.store.disk_probe import IS_FULL, in_time
 from fleettune.store.identity import identity_of
 from fleettune.store.server import BLOBS_FOLDER, BLOBS_VOUCHED_FILE, DATA_FOLDER, LOG_VOUCHED_FILE, StoreNode
@@ -35,12 +36,17 @@ _SHARE_OF_QUOTA = 0.75
 _SNAPSHOTS_SHARE = 0.25
 """Snapshots may take this much of the blobs' quota, however much the other blobs have taken."""
 _BEAT_S, _HEALTH_S, _RECOUNT_S = 0.4, 2.0, 5.0
+_REST_S_A_BLOB = 0.0005
+"""A large folder or bucket is counted less often."""
 _IDLE_S = 600.0
 """For a caller's next call, for its reading one piece, for hashing a blob, and for many calls to a bucket."""
 _SLOWEST_BYTES_PER_S = 1e6
 """A disk or a bucket that is slower than this, after `PATIENCE_S`, is taken to have hung."""
 _UNSURE = "it has not heard both of its peers since it started"
 _BEHIND = "it is fetching blobs from its peers"
+_READS = "get", "gather"
+_OF_BLOBS = *_READS, "check", "copies"
+"""The calls that name blobs, and not their copies."""
 _MOST_PUTS = 128
 """Each holds about 2 MB. Beyond these, a node with a slow disk falls behind, and catches up by repair."""
 
@@ -53,8 +59,10 @@ class Shelf(Protocol):
     """Where a node keeps blobs. Each call raises `OSError`, and `get` raises `FileNotFoundError` for one it lacks."""
 
     async def put(self, name: str, size: int, pieces: AsyncIterator[bytes]) -> None: ...
+    async def put_all(self, blobs: Mapping[str, bytes]) -> None: ...
     async def get(self, name: str) -> tuple[int, AsyncGenerator[bytes, None]]: ...
-    async def sizes(self, start: str) -> dict[str, int]: ...
+    async def get_all(self, names: Iterable[str]) -> dict[str, bytes]: ...
+    async def sizes(self, start: str, but: str = "") -> dict[str, int]: ...
     async def delete(self, names: Iterable[str]) -> None: ...
 
 
@@ -62,11 +70,12 @@ class Shelf(Protocol):
 class _Usage:
     counted_at: float = -math.inf
     bytes: int = 0
+    blobs: int = 0
     counting: asyncio.Task[None] | None = None
 
     @property
     def is_stale(self) -> bool:
-        return time.monotonic() > self.counted_at + _RECOUNT_S
+        return time.monotonic() > self.counted_at + _RECOUNT_S + _REST_S_A_BLOB * self.blobs
 
 
 class BlobNode:
@@ -126,7 +135,7 @@ class BlobNode:
 
         async def beat() -> None:
             with suppress(RuntimeError):
-                while request.verb != "get" and not writer.is_closing():  # a reader had better ask another node
+                while request.verb not in _READS and not writer.is_closing():  # a reader had better ask another node
                     await asyncio.sleep(_BEAT_S)
                     writer.write(calls.BEAT)
 
@@ -164,16 +173,22 @@ class BlobNode:
             return Reply(text=self._place), None
         if request.verb == "health":
             return await self._health(request.name or self._last_named), None
-        if self._replica and request.name:  # peers name no store, and learn what it knows, as from an empty disk
-            self._replica.check_can_read(request.name)
+        first = request.name or next(iter(request.names), "")
+        is_of_a_store = bool(first) and request.verb not in ("deleted", "delete")
+        if self._replica and is_of_a_store:  # peers name no store, and learn what it knows, as from an empty disk
+            self._replica.check_can_read(first)
         if request.place != self._place:
             raise OSError(f"its store.blobs is {self._place!r}, and others' is {request.place!r}: make them the same")
-        is_valid = calls.is_copy if self._replica and request.verb not in ("get", "check") else calls.is_blob
-        if request.verb != "list" and not all(map(is_valid, request.names or [request.name])):
+        is_valid = calls.is_copy if self._replica and request.verb not in _OF_BLOBS else calls.is_blob
+        if request.verb not in ("list", "compare") and not all(map(is_valid, request.names or [request.name])):
             raise OSError("that is no blob's name")
-        if request.name and request.verb != "get":
-            self.use(store := request.name.partition("/")[0])
-            self._last_named = f"{store}/"
+        if is_of_a_store and request.verb not in _READS:
+            self.use(store_of(first))
+            self._last_named = f"{store_of(first)}/"
+        if request.verb == "gather":
+            found = await self._shelf.get_all(request.names)
+            data = b"".join(found.values())
+            return Reply(sizes={name: len(each) for name, each in found.items()}, size=len(data)), whole(data)
         if request.verb != "get":
             return await self._reply_to(request, pieces), None
         try:
@@ -186,73 +201,116 @@ class BlobNode:
         shelf, replica, name = self._shelf, self._replica, request.name
         match request.verb:
             case "put":
-                with suppress(OSError):  # a copy that cannot be read is written anew
-                    if replica and replica.has(name) and await replica.check_copy(name):
-                        return Reply()
-                await self._put(name, request.size, pieces)
+                await self._put(dict(zip(request.names, request.sizes, strict=False)), pieces)
             case "delete":
                 await shelf.delete(request.names)
-            case "has" if replica and not replica.has(name):
+            case "has" if replica and not all(map(replica.has, request.names)):
                 return Reply(Status.UNSURE, "it has yet to get the blob")
             case "check":
                 with suppress(FileNotFoundError):
                     if await (replica.check(name) if replica else has_hash(name, (await shelf.get(name))[1])):
                         return Reply()
                 return self._lack_of(name)
-            case "list" | "deleted":
-                reply = Reply() if not replica or replica.is_sure else Reply(Status.UNSURE, _UNSURE)
-                reply.quota, reply.stores = self._quota, sorted(replica.stores_in_use if replica else ())
-                if replica and request.verb == "deleted":
-                    reply.sizes = dict.fromkeys(replica.deleted_among(request.names), 0)
-                else:
-                    reply.sizes = await shelf.sizes(name)
-                return reply
+            case "list" | "copies" | "compare" | "deleted":
+                return await self._listing(request)
         return Reply()
+
+    async def _listing(self, request: Request) -> Reply:
+        replica = self._replica
+        if replica is None:
+            return Reply(sizes=await self._shelf.sizes(request.name, request.but), quota=self._quota)
+        reply = Reply() if replica.is_sure else Reply(Status.UNSURE, _UNSURE)
+        reply.quota, reply.stores = self._quota, sorted(replica.stores_in_use)
+        match request.verb:
+            case "deleted":
+                reply.sizes = dict.fromkeys(replica.deleted_among(request.names), 0)
+            case "copies":
+                for name in request.names:
+                    reply.sizes |= replica.inventory.copies_of(name)
+            case "compare":
+                reply.shards = replica.inventory.shards_unlike(request.digests)
+                reply.sizes = replica.inventory.sizes_in(reply.shards)
+            case _:
+                reply.sizes = await replica.sizes(request.name, request.but)
+        return reply
 
     async def _health(self, start: str) -> Reply:
         if self._bucket:
             return Reply(text=await self._bucket.trouble(), quota=self._quota, used=self._usage_of(start).bytes)
         if replica := self._replica:
             replica.check_can_read(start)
-        sizes = await self._shelf.sizes(start)
+            used = replica.inventory.bytes_in(store_of(start))
+        else:
+            used = sum((await self._shelf.sizes(start)).values())
         trouble = "" if not replica else _UNSURE if not replica.is_sure else _BEHIND if replica.is_behind else ""
         if self._folder and await self._folder.is_full():  # it may be on another disk than the node's own folder
             trouble = f"{IS_FULL}: free space under {self._folder.root}" + (trouble and f" ({trouble})")
-        return Reply(text=trouble, quota=self._quota, used=sum(size for size in sizes.values() if size != OWED))
+        return Reply(text=trouble, quota=self._quota, used=used)
 
     def _lack_of(self, name: str) -> Reply:
         if self._replica and self._replica.knows_of(name):
             return Reply(Status.UNSURE, "it has yet to fetch a sound copy")
         return Reply(Status.UNSURE, _UNSURE) if self._replica and not self._replica.is_sure else Reply(Status.MISSING)
 
-    async def _put(self, name: str, size: int, pieces: AsyncIterator[bytes]) -> None:
-        """In a folder or a bucket, what other nodes have put in the last few seconds is not counted yet."""
-        store, quota = name.partition("/")[0], self._quota
+    async def _put(self, sizes: dict[str, int], pieces: AsyncIterator[bytes]) -> None:
+        """Stores those of the blobs that it lacks. Their bytes follow one another in `pieces`."""
+        is_too_large = len(sizes) > 1 and sum(sizes.values()) > calls.BATCH_BYTES
+        if is_too_large or len(set(map(store_of, sizes))) != 1:
+            raise OSError("those blobs cannot be put together")
+        lacking = {name: size for name, size in sizes.items() if not await self._has_sound_copy(name)}
+        if not lacking:
+            return
+        async with self._room_for(lacking):
+            if len(sizes) == 1:
+                await self._shelf.put(*next(iter(sizes.items())), pieces)
+            else:
+                parts = calls.cut_up(b"".join([each async for each in pieces]), sizes.values())
+                await self._shelf.put_all({name: x for name, x in zip(sizes, parts, strict=True) if name in lacking})
+
+    async def _has_sound_copy(self, copy: str) -> bool:
+        with suppress(OSError):  # a copy that cannot be read is written anew
+            return bool(self._replica and self._replica.has(copy) and await self._replica.check_copy(copy))
+        return False
+
+    @asynccontextmanager
+    async def _room_for(self, blobs: dict[str, int]) -> AsyncIterator[None]:
+        """In a folder or a bucket, what other nodes have put since the last count is not counted yet."""
+        store, size = store_of(next(iter(blobs))), sum(blobs.values())
         if self._puts >= _MOST_PUTS:
             raise OSError("it is busy")
         self._puts += 1
         self._arriving[store] += size
         try:
             usage = self._usage_of(f"{store}/")
-            if usage.bytes + self._arriving[store] > quota or (usage.is_stale and not self._bucket):
-                sizes = await self._shelf.sizes(f"{store}/")
-                usage.bytes = sum(each for other, each in sizes.items() if each != OWED and other != name)
-                usage.counted_at = time.monotonic()
-                snapshots = size + sum(each for other, each in sizes.items() if calls.is_snapshot(other))
-                is_exempt = not size or (calls.is_snapshot(name) and snapshots <= _SNAPSHOTS_SHARE * quota)
-                if not is_exempt and usage.bytes + self._arriving[store] > quota:
-                    raise OSError(errno.EDQUOT, "the quota is used up; raise store.max_gb")
-            await self._shelf.put(name, size, pieces)
+            if usage.bytes + self._arriving[store] > self._quota or (usage.is_stale and not self._bucket):
+                await self._count_for(blobs, store, usage)
+            yield
             usage.bytes += size
         finally:
             self._puts -= 1
             self._arriving[store] -= size
+
+    async def _count_for(self, blobs: dict[str, int], store: str, usage: _Usage) -> None:
+        """Counts the store's blobs anew, and raises `OSError` unless those that are arriving fit beside them."""
+        if usage.blobs:  # puts that come meanwhile go by the last count
+            usage.counted_at = time.monotonic()
+        sizes = await self._shelf.sizes(f"{store}/")
+        usage.counted_at = time.monotonic()
+        usage.bytes = sum(each for other, each in sizes.items() if each != OWED and other not in blobs)
+        usage.blobs, size = len(sizes), sum(blobs.values())
+        if not size or usage.bytes + self._arriving[store] <= self._quota:
+            return
+        snapshots = size + sum(each for other, each in sizes.items() if calls.is_snapshot(other))
+        if not (all(map(calls.is_snapshot, blobs)) and snapshots <= _SNAPSHOTS_SHARE * self._quota):
+            raise OSError(errno.EDQUOT, "the quota is used up; raise store.max_gb")
 
     def _usage_of(self, start: str) -> _Usage:
         """Returns the latest count of the names that begin so.
 
         A bucket lists a thousand names a call, so it is counted in the background, and nobody waits for that.
         """
+        if self._replica:
+            return _Usage(counted_at=math.inf, bytes=self._replica.inventory.bytes_in(store_of(start)))
         usage = self._usage.setdefault(start, _Usage())
         if self._bucket and usage.is_stale and not usage.counting:
             usage.counting = asyncio.create_task(self._recount(start, usage, usage.bytes))
@@ -262,12 +320,13 @@ class BlobNode:
         """What is put meanwhile may be counted twice, which only makes a put near the quota count again."""
         counted_at = usage.counted_at
         try:
-            listed = sum((await self._shelf.sizes(start)).values())
+            sizes = await self._shelf.sizes(start)
         except OSError as error:
             logger.warning("The blobs in %s were not counted: %s", self._place, error)
         else:
             if usage.counted_at == counted_at:  # or a put has counted since
-                usage.bytes += listed - bytes_before
+                usage.bytes += sum(sizes.values()) - bytes_before
+                usage.blobs = len(sizes)
         usage.counted_at = time.monotonic()
         usage.counting = None
 

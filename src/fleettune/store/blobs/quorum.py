@@ -11,7 +11,7 @@ from fleettune.store.errors import StoreFull, StoreUnavailable
 
 PATIENCE_S = 30.0
 _RETRY_S = 0.2
-_HEDGE_S = 1.0
+HEDGE_S = 1.0
 """After this long with no progress, the next node is asked as well."""
 
 Attempt = Callable[[Peer, Callable[[], None]], Awaitable[Reply]]
@@ -35,7 +35,7 @@ class Poll:
     async def until(self, is_enough: Callable[["Poll"], object], at_once: int) -> None:
         """Asks `at_once` nodes, and another for each that says no or falls silent."""
         while not is_enough(self):
-            is_silent = time.monotonic() >= self._moved_at + _HEDGE_S
+            is_silent = time.monotonic() >= self._moved_at + HEDGE_S
             if self._waiting and (len(self._asking) - len(self.replies) < at_once or is_silent):
                 for peer in self._asking.keys() - self.replies.keys() if is_silent else ():
                     peer.troubled_at = time.monotonic()
@@ -47,7 +47,7 @@ class Poll:
             else:
                 self._changed.clear()
                 with suppress(TimeoutError):
-                    async with asyncio.timeout(_HEDGE_S / 4):
+                    async with asyncio.timeout(HEDGE_S / 4):
                         await self._changed.wait()
 
     async def finish(self) -> None:
@@ -55,7 +55,7 @@ class Poll:
         self._retries_until = 0.0  # a node that has restarted may belong to another store
         try:
             if under_way := [task for peer, task in self._asking.items() if peer not in self.replies]:
-                await asyncio.wait(under_way, timeout=max(_HEDGE_S, time.monotonic() - self._began))
+                await asyncio.wait(under_way, timeout=max(HEDGE_S, time.monotonic() - self._began))
         finally:
             self.close()
 

@@ -8,7 +8,7 @@ import asyncio
 import hashlib
 import logging
 import os
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import aclosing, suppress
 from itertools import islice
 from pathlib import Path
@@ -16,6 +16,7 @@ from typing import NoReturn
 
 from fleettune.store.blobs.calls import NODES, OWED, Peer, Reply, Request, Status, is_copy
 from fleettune.store.blobs.folder import Folder
+from fleettune.store.blobs.inventory import Inventory, store_of
 from fleettune.wire.files import replace_file
 
 logger = logging.getLogger(__name__)
@@ -25,6 +26,8 @@ REMEMBERED_DELETIONS = 250_000
 _ID_BYTES = 8
 _COMPARE_S, _FIRST_COMPARE_S = 2.0, 0.2
 _FETCHES = 2
+_REST_S_A_COPY = 0.001
+"""Between two readings of the folder. A file takes some 10 µs, so they get a hundredth of the time."""
 _ALL = "*"
 
 
@@ -39,8 +42,7 @@ class Replica:
         """Those that clients have named, here or to a peer. It fetches no other's blobs, or an old disk would bring
         back a store that has been replaced."""
         self._folder, self._peers, self._is_vouched = folder, peers, is_vouched
-        self._copies: dict[str, dict[str, int]] = {}
-        """The size of each copy of each blob, or `OWED`."""
+        self.inventory = Inventory()
         self._arriving: set[str] = set()
         self._lacked: set[str] = set()
         """The copies that a peer had at the last comparison, and this node had not."""
@@ -57,40 +59,39 @@ class Replica:
 
     def check_can_read(self, name: str) -> None:
         """Raises `OSError` unless it knows what its disk holds of the store with which the name begins."""
-        if why := self._unreadable.get(_ALL) or self._unreadable.get(_store_of(name)):
+        if why := self._unreadable.get(_ALL) or self._unreadable.get(store_of(name)):
             raise OSError(why)
 
     def has(self, copy: str) -> bool:
-        return self._size_of(copy) != OWED or _id_of(copy) in self._deleted
+        return self.inventory.size_of(copy) != OWED or _id_of(copy) in self._deleted
 
     def knows_of(self, name: str) -> bool:
-        return name in self._copies
+        return bool(self.inventory.copies_of(name))
 
     def deleted_among(self, copies: Iterable[str]) -> list[str]:
         return [copy for copy in copies if _id_of(copy) in self._deleted]
 
     async def put(self, name: str, size: int, pieces: AsyncIterator[bytes]) -> None:
-        self._arriving.add(name)
-        try:
-            await self._folder.put(name, size, pieces)
-        finally:
-            self._arriving.discard(name)
-        self._note(name, size)
-        if _id_of(name) in self._deleted:
-            await self._folder.delete([name])
+        await self._take_in({name: size}, self._folder.put(name, size, pieces))
+
+    async def put_all(self, blobs: Mapping[str, bytes]) -> None:
+        await self._take_in({name: len(data) for name, data in blobs.items()}, self._folder.put_all(blobs))
 
     async def get(self, name: str) -> tuple[int, AsyncGenerator[bytes, None]]:
-        for copy, size in list(self._copies.get(name, {}).items()):
-            if size != OWED:
-                with suppress(FileNotFoundError):
-                    return await self._folder.get(copy)
-                self._note(copy, OWED)
+        for copy in self._held_copies_of(name):
+            with suppress(FileNotFoundError):
+                return await self._folder.get(copy)
+            self._note(copy, OWED)
         raise FileNotFoundError(name)
+
+    async def get_all(self, names: Iterable[str]) -> dict[str, bytes]:
+        found = await self._folder.get_all([copy for name in names for copy in self._held_copies_of(name)[:1]])
+        return {copy.partition("@")[0]: data for copy, data in found.items()}
 
     async def check(self, name: str) -> bool:
         """Reads every copy of the blob, and says whether any is sound."""
         await self._folder.write(self._folder.create)
-        return any([await self.check_copy(copy) for copy in list(self._copies.get(name, ()))])
+        return any([await self.check_copy(copy) for copy in self.inventory.copies_of(name)])
 
     async def check_copy(self, copy: str) -> bool:
         """Whether it is sound. One that is damaged stays on the disk until a sound one takes its place."""
@@ -104,13 +105,13 @@ class Replica:
             if (data := await self._from_a_peer(copy)) is None:
                 raise
             await self.put(copy, size := len(data), whole(data))
-        if size == OWED and self._size_of(copy) != OWED:
+        if size == OWED and self.inventory.size_of(copy) != OWED:
             logger.error("The copy %s is damaged or gone, and will be fetched from a peer.", copy)
         self._note(copy, size)
-        return self._size_of(copy) != OWED
+        return self.inventory.size_of(copy) != OWED
 
-    async def sizes(self, start: str) -> dict[str, int]:
-        return self._sizes(start)
+    async def sizes(self, start: str, but: str = "") -> dict[str, int]:
+        return self.inventory.sizes(start, but)
 
     async def delete(self, names: Iterable[str]) -> None:
         for copy in (copies := list(names)):
@@ -131,25 +132,37 @@ class Replica:
         """Compares lists apart from fetching, so that a long fetch keeps no node unsure."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_fetching())
+            tasks.create_task(self._keep_reading_folder())
             while True:
                 self.is_sure |= self._is_vouched()
                 await self._compare()
                 await asyncio.sleep(_COMPARE_S if self.is_sure else _FIRST_COMPARE_S)
 
+    async def _take_in(self, sizes: Mapping[str, int], writing: Awaitable[None]) -> None:
+        self._arriving.update(sizes)
+        try:
+            await writing
+        finally:
+            self._arriving.difference_update(sizes)
+        for copy, size in sizes.items():
+            self._note(copy, size)
+        if deleted := self.deleted_among(sizes):
+            await self._folder.delete(deleted)
+
     async def _compare(self) -> None:
-        """Learns of each copy and each deletion that a peer knows of."""
-        own = self._sizes("")
-        listings = _answered(await asyncio.gather(*(peer.call(Request("list", NODES)) for peer in self._peers)))
+        """Learns of each copy and each deletion that a peer knows of. Peers list only the shards that differ."""
+        request = Request("compare", NODES, digests=dict(self.inventory.digests))
+        listings = _answered(await asyncio.gather(*(peer.call(request) for peer in self._peers)))
         self.stores_in_use.update(*(reply.stores for reply in listings))
-        views = [own, *(reply.sizes for reply in listings)]
-        disputed = sorted(set().union(*views).difference(set(own).intersection(*views)))
+        differences = (self.inventory.sizes_in(reply.shards).keys() ^ reply.sizes.keys() for reply in listings)
+        disputed = sorted(set[str]().union(*differences))
         request = Request("deleted", NODES, names=disputed)
         answers = _answered(await asyncio.gather(*(peer.call(request) for peer in self._peers if disputed)))
         if deleted := {copy for reply in answers for copy in reply.sizes}.difference(self.deleted_among(disputed)):
             with suppress(OSError):
                 await self.delete(deleted)
         for copy in disputed:
-            self._note(copy, self._size_of(copy))
+            self._note(copy, self.inventory.size_of(copy))
         held = {copy for reply in listings for copy, size in reply.sizes.items() if size != OWED}
         lacked = {copy for copy in held if not self.has(copy) and self._is_wanted(copy)} - self._arriving
         self.is_behind, self._lacked = bool(lacked & self._lacked if self.is_sure else lacked), lacked
@@ -158,16 +171,20 @@ class Replica:
 
     async def _keep_fetching(self) -> NoReturn:
         while True:
-            with suppress(OSError):
-                await self._folder.write(self._folder.create)
-            await self._read_folder()
-            owed = filter(self._is_wanted, self._sizes(""))
+            owed = filter(self._is_wanted, list(self.inventory.owed))
             await asyncio.gather(*(self._fetch(owed) for _ in range(_FETCHES)))
             await asyncio.sleep(_COMPARE_S / 2)
 
+    async def _keep_reading_folder(self) -> NoReturn:
+        while True:
+            with suppress(OSError):
+                await self._folder.write(self._folder.create)
+            await self._read_folder()
+            await asyncio.sleep(_COMPARE_S / 2 + _REST_S_A_COPY * len(self.inventory))
+
     async def _read_folder(self) -> None:
         """Notes the files that have come and gone. A folder that cannot be listed says nothing of its own."""
-        known, found, unreadable = self._sizes(""), dict[str, int](), dict[str, str]()
+        known, found, unreadable = self.inventory.sizes(), dict[str, int](), dict[str, str]()
         try:
             for store in await self._folder.stores():
                 try:
@@ -179,9 +196,11 @@ class Replica:
         for store in unreadable.keys() - self._unreadable.keys():
             logger.error("This node leaves some blobs out, since %s.", unreadable[store])
         for copy in known.keys() - found.keys():
-            if known[copy] != OWED and unreadable.keys().isdisjoint({_ALL, _store_of(copy)}):
+            if known[copy] != OWED and unreadable.keys().isdisjoint({_ALL, store_of(copy)}):
                 self._note(copy, OWED)
-        unseen = [copy for copy in found if copy not in known or self._unreadable.keys() & {_ALL, _store_of(copy)}]
+        unseen = found.keys() - known.keys()
+        if self._unreadable:
+            unseen |= {copy for copy in found if self._unreadable.keys() & {_ALL, store_of(copy)}}
         for copy in (new := set(filter(is_copy, unseen)) - self._arriving):
             self._note(copy, found[copy])
         self._unreadable = unreadable
@@ -207,25 +226,16 @@ class Replica:
         return None
 
     def _is_wanted(self, copy: str) -> bool:
-        return _store_of(copy) in self.stores_in_use
+        return store_of(copy) in self.stores_in_use
 
-    def _sizes(self, start: str) -> dict[str, int]:
-        if start.endswith("@"):  # as before every put
-            return dict(self._copies.get(start[:-1], {}))
-        return {
-            copy: size for name, each in self._copies.items() if name.startswith(start) for copy, size in each.items()
-        }
-
-    def _size_of(self, copy: str) -> int:
-        return self._copies.get(copy.partition("@")[0], {}).get(copy, OWED)
+    def _held_copies_of(self, name: str) -> list[str]:
+        return [copy for copy, size in self.inventory.copies_of(name).items() if size != OWED]
 
     def _note(self, copy: str, size: int) -> None:
-        copies = self._copies.setdefault(name := copy.partition("@")[0], {})
-        copies[copy] = size
         if _id_of(copy) in self._deleted:
-            del copies[copy]
-        if not copies:
-            del self._copies[name]
+            self.inventory.forget(copy)
+        else:
+            self.inventory.note(copy, size)
 
 
 async def has_hash(name: str, pieces: AsyncGenerator[bytes, None]) -> bool:
@@ -246,10 +256,6 @@ def _answered(replies: Iterable[Reply]) -> list[Reply]:
 
 def _cannot_read(folder: Path, error: OSError) -> str:
     return f"it cannot read {folder} ({error.strerror or error})"
-
-
-def _store_of(name: str) -> str:
-    return name.partition("/")[0]
 
 
 def _id_of(copy: str) -> bytes:

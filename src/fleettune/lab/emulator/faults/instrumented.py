@@ -43,6 +43,10 @@ def switches(path: Path) -> np.void:
         return np.frombuffer(mmap.mmap(file.fileno(), 0), _SWITCHES)[0]
 
 
+def _are_updates(blobs: list[tuple[str, bytes]]) -> bool:
+    return any(label.startswith(HALF) for label, _ in blobs)
+
+
 def _rig(switch: np.void) -> None:
     def reach(point: str | None) -> None:
         if point and switch["point"] == point.encode():
@@ -75,7 +79,7 @@ def _rig(switch: np.void) -> None:
     surround(ServerStep, "_backward", lambda slot: ("stepping", None))
     Orders.obey = step_then_stop  # type: ignore[method-assign, assignment]
     surround(Ledger, "propose", lambda record: _AROUND_PROPOSAL.get(type(record), (None, None)))
-    surround(Blobs, "put", lambda label: ("saving", "saved") if label.startswith(HALF) else (None, None))
+    surround(Blobs, "put_all", lambda blobs: ("saving", "saved") if _are_updates(blobs) else (None, None))
     surround(Blobs, "delete", lambda key: (None, "deleting" if key else None))
     Merge.add = add_then_stop  # type: ignore[method-assign]
     time.time = lambda: true_time() + float(switch["skew_s"])
