@@ -39,6 +39,17 @@ async def test_a_steady_stream_makes_four_batches_a_second():
     assert 40 <= len(sent) <= 46 and max(waits_s) <= GAP_S + 0.01
 
 
+@in_simulated_time
+async def test_jobs_that_each_follow_the_last_ones_result_hardly_wait():
+    async def work(jobs: list[int]) -> list[int]:
+        return await asyncio.sleep(0.01, jobs)
+
+    batches, began = Batches(work), asyncio.get_running_loop().time()
+    for job in range(400):
+        await batches.submit(job, 9)
+    assert asyncio.get_running_loop().time() - began < 1.2 * 400 * 0.01
+
+
 @pytest.mark.parametrize("sizes", [[9] * 200, [BATCH_BYTES // 5, 9, 3 * BATCH_BYTES, BATCH_BYTES // 3] * 9])
 @in_simulated_time
 async def test_no_batch_is_more_than_a_node_takes(sizes):

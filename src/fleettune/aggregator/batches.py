@@ -14,6 +14,8 @@ GAP_S = 0.25
 """Batches that are not full leave so far apart, on the whole. It is also the longest that a job waits."""
 SAVED_TURNS = 4
 """After a quiet spell so many leave at once, so that a small fleet never waits."""
+GAPS_OFF = 8
+"""If a job has waited and none has joined it, none waits for so many gaps. They may be one device's, sent in turn."""
 
 
 class Batches(Generic[Job, Result]):
@@ -24,7 +26,7 @@ class Batches(Generic[Job, Result]):
         self._results: list[asyncio.Future[Result]] = []
         self._bytes = 0
         self._timer: asyncio.Handle | None = None
-        self._next_turn_at = -math.inf
+        self._next_turn_at = self._off_until = -math.inf
         self._working: set[asyncio.Task[None]] = set()
 
     async def submit(self, job: Job, size: int) -> Result:
@@ -39,8 +41,14 @@ class Batches(Generic[Job, Result]):
         if len(self._jobs) >= BATCH_BLOBS or self._bytes + size > BATCH_BYTES:
             self._send()
         elif not self._timer:
-            self._timer = loop.call_later(max(self._next_turn_at - loop.time(), 0), self._send)
+            must_wait = self._off_until < loop.time() < self._next_turn_at
+            self._timer = loop.call_at(self._next_turn_at, self._end_wait) if must_wait else loop.call_soon(self._send)
         return await result
+
+    def _end_wait(self) -> None:
+        if len(self._jobs) == 1:
+            self._off_until = asyncio.get_running_loop().time() + GAPS_OFF * self._gap_s
+        self._send()
 
     def _send(self) -> None:
         now = asyncio.get_running_loop().time()

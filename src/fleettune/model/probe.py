@@ -44,5 +44,5 @@ def _directions(
 ) -> tuple[np.ndarray, np.ndarray]:
     # Signs from a bit generator's raw stream, which numpy keeps the same from release to release.
     bits = np.random.PCG64(zlib.crc32(f"{key[0]}.{key[1]}".encode())).random_raw((outputs + inputs, SIDE))
-    signs = np.where(bits & np.uint64(1), 1.0, -1.0).astype(kind, copy=False)
+    signs: np.ndarray = np.where(bits & np.uint64(1), 1.0, -1.0).astype(kind, copy=False)
     return signs[:outputs], signs[outputs:]
