@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fleettune.aggregator.intake import MAX_WAITING, Intake
-from fleettune.ledger.records import Revoke
+from fleettune.ledger.records import Refusal, Revoke
 from fleettune.model.codec import Codec
 from fleettune.store.blobs import key_of
 from fleettune.wire.calls import HAND_IN
@@ -40,8 +40,8 @@ async def test_a_malformed_update_is_refused_and_those_that_came_with_it_are_sto
     intake = Intake(context, Mock(state=script.state), Mock(), slots=4)
     requests = [HandInRequest(factors=each) for each in (sound[0], b"malformed", sound[1])]
     storing = (intake._store(leg, Receipt(), request) for leg, request in zip(legs, requests, strict=True))
-    first, refusal, last = await asyncio.gather(*storing, return_exceptions=True)
-    assert isinstance(refusal, Refused) and context.store.blobs.put_all.call_count == 1
+    first, refusal, last = await asyncio.gather(*storing)
+    assert isinstance(refusal, Refusal) and context.store.blobs.put_all.call_count == 1
     assert first.factors == await key_of(f"half.{legs[0].number}", sound[0])
     assert last.factors == await key_of(f"half.{legs[2].number}", sound[1]) and first.probe != last.probe
 

@@ -182,22 +182,23 @@ class Intake:
         if receipt.leg > ledger.state.number:
             await ledger.propose(records.Tick())
         record: records.Update | records.Refusal
-        try:
-            if (leg := ledger.state.legs.get(receipt.leg)) is None:
-                raise Refused(Reason.LEG_VOID, "the leg has expired, or a later one has replaced it")
+        if (leg := ledger.state.legs.get(receipt.leg)) is None:
+            why = "the leg has expired, or a later one has replaced it"
+            record = records.Refusal(receipt.leg, Reason.LEG_VOID, why)
+        else:
             async with self._slots:
                 record = await self._store(leg, receipt, request)
-        except Refused as refusal:
-            record = records.Refusal(receipt.leg, refusal.reason, refusal.why)
         answer = await ledger.propose(record)
         assert isinstance(answer, Answer)
         return answer
 
-    async def _store(self, leg: Leg, receipt: pb.Receipt, request: pb.HandInRequest) -> records.Update:
+    async def _store(
+        self, leg: Leg, receipt: pb.Receipt, request: pb.HandInRequest
+    ) -> records.Update | records.Refusal:
         factors = request.factors  # each reading of the field makes a copy
         stored = await self._batches.submit(_Arrival(leg, factors), len(factors))
-        if isinstance(stored, Refused):
-            raise stored
+        if isinstance(stored, records.Refusal):
+            return stored
         work = records.Work(receipt.steps, receipt.examples, receipt.tokens, receipt.answer_tokens, receipt.seconds)
         loss = request.loss if math.isfinite(request.loss) else 0.0
         spending = Spending(request.spending.round, request.spending.bytes)
@@ -205,10 +206,10 @@ class Intake:
             leg.number, factors=stored.key, work=work, loss=loss, probe=stored.probe, spending=spending
         )
 
-    async def _store_all(self, arrivals: list[_Arrival]) -> list[_Stored | Refused]:
+    async def _store_all(self, arrivals: list[_Arrival]) -> list[_Stored | records.Refusal]:
         """Stores the sound ones together. Their records then reach the log together too, and share its sync."""
         verdicts = await in_turn(lambda: [*map(self._check, arrivals)])
-        sound = [each for each, verdict in zip(arrivals, verdicts, strict=True) if not isinstance(verdict, Refused)]
+        sound = [each for each, verdict in zip(arrivals, verdicts, strict=True) if isinstance(verdict, bytes)]
         blobs = [(str(Label(HALF, each.leg.number)), each.factors) for each in sound]
         keys = await self._context.store.blobs.put_all(blobs)
         for each, key in zip(sound, keys, strict=True):
@@ -216,17 +217,18 @@ class Intake:
             if cluster and cluster.owner == self._context.name:
                 self._cache.put(key, each.factors)
         next_key = iter(keys)
-        return [each if isinstance(each, Refused) else _Stored(next(next_key), each) for each in verdicts]
+        return [_Stored(next(next_key), each) if isinstance(each, bytes) else each for each in verdicts]
 
-    def _check(self, arrival: _Arrival) -> bytes | Refused:
+    def _check(self, arrival: _Arrival) -> bytes | records.Refusal:
         """Returns the update's probe, or why it is refused."""
         try:
             with refusing_bad_tensors():
                 checksum = checked_probe(self._context.base.config, arrival.leg.assignment.plan, arrival.factors)
         except Refused as refusal:
-            return refusal
+            return records.Refusal(arrival.leg.number, refusal.reason, refusal.why)
         if self._context.guarantee and checksum.any():
-            return Refused(Reason.MALFORMED, "privacy.epsilon freezes the devices' layers, so an update must be empty")
+            why = "privacy.epsilon freezes the devices' layers, so an update must be empty"
+            return records.Refusal(arrival.leg.number, Reason.MALFORMED, why)
         return checksum.astype("<f4").tobytes()
 
     async def _to_the_end(self, deciding: Awaitable[Answer]) -> Answer:
