@@ -117,6 +117,7 @@ TINY = {
     "robustness.latecomers": Tiny(
         "{out} --data={inputs} --case=honest --devices=4 --examples=12 --late-s=0", "INTENTS = 3"
     ),
+    "robustness.questions": Tiny("8 --rate=20 --seconds=1"),
     "robustness.thieves": Tiny(f"{{out}} --case=honest --one-in=5 -- {FLEET} --devices=5", NO_VERDICT),
     "speed.answering": Tiny("", "CALLERS, CONNECTIONS, CALLS_OF_SIZE = 2, 4, {100: 8}"),
     "speed.busy_servers": Tiny(
@@ -158,6 +159,7 @@ TINY = {
     "store.return_as_another_dies": Tiny("{out} 1"),
     "store.slow_disk": Tiny("{out} follower", "CLIENTS, APPENDERS, BLOB_WRITERS, CALM_S, SLOW_S = 1, 2, 1, 2, 1"),
     "store.speed": Tiny("{out}", "SECONDS, MB = 1.5, 1000"),
+    "store.update_costs": Tiny("8 --aggregators=1", "IDLE_S = 0.5"),
 }
 ONLY_IMPORTED = {
     "control_plane.callers": "ten_times runs it",
