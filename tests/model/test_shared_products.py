@@ -69,7 +69,8 @@ def test_busy_engines_get_the_idle_ones_cores_as_far_as_the_machine_has_them_and
     tmp_path, monkeypatch, width, engines, busy, each
 ):
     monkeypatch.setattr("os.sched_getaffinity", lambda _: range(16))
-    random_config(hidden_size=width, intermediate_size=4 * width).save_pretrained(tmp_path)
+    heads = {"num_attention_heads": width // 64, "num_key_value_heads": 1}
+    random_config(hidden_size=width, intermediate_size=4 * width, **heads).save_pretrained(tmp_path)
     idle_cores = IdleCores(BaseModel(tmp_path).config)
     idle_cores.divide(engines, busy)
     assert idle_cores.each == each

@@ -18,7 +18,7 @@ class Worker:
     """Its engines begin busy, and finish a job only when a test says so. Passes linger for longer than a test."""
 
     def __init__(self, count: int = 1, on_gpus: bool = False) -> None:
-        self.engines = Engines(Mock(), Mock(), on_gpus)
+        self.engines = Engines(Mock(idle_cores=Mock(shared_positions=0)), Mock(), on_gpus)
         self.engines.ready = [Process(pid, Mock()) for pid in range(count)]
         self.engines.group_positions, self.engines.forward_s = GROUP, 1e6
         self.engines.graph_positions = 10 * GROUP
@@ -61,6 +61,22 @@ async def test_few_passes_are_parted_evenly_among_the_engines_that_are_idle():
     worker = Worker(count=4)
     worker.queue("one", 9), worker.queue("other", 3)
     assert worker.finish_jobs() == [("one", 3)] * 3 + [("other", 3)]
+
+
+@pytest.mark.parametrize(("engines", "passes", "products"), [(12, 9, [3, 3, 3]), (4, 2, [2]), (4, 8, [2, 2, 2, 2])])
+async def test_small_passes_are_joined_only_if_each_product_then_has_cores_to_share_it(engines, passes, products):
+    worker = Worker(count=engines)
+    worker.engines.shared_positions = 150
+    worker.queue("one", passes)
+    assert worker.finish_jobs() == [("one", each) for each in products]
+
+
+async def test_the_cores_are_divided_anew_whenever_an_engine_begins_a_job():
+    engines = Engines(engine := Mock(), Mock(), on_gpus=False)
+    engines.ready = [Process(pid, Mock()) for pid in range(4)]
+    for busy in 1, 2:
+        engines.submit(None, 0, print)
+        engine.idle_cores.divide.assert_called_with(4, busy=busy)
 
 
 async def test_a_younger_steps_whole_product_goes_while_the_oldest_gathers_its_passes():

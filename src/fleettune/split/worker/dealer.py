@@ -100,11 +100,20 @@ class Dealer:
         queue = next(ripe, self._queues[0] if is_about_to_idle else None)
         if not queue:
             return False
-        group = queue.take(min(engines.group_positions, waiting / max(idle, 1)))
+        group = queue.take(min(engines.group_positions, self._even_size(waiting, idle)))
         if not queue.trips:
             self._queues.remove(queue)
         queue.begin(process, group)
         return True
+
+    def _even_size(self, waiting: int, idle: int) -> float:
+        """An equal part for each idle engine. Small parts are joined if each product then has two cores or more."""
+        size, shared = waiting / max(idle, 1), self._engines.shared_positions
+        if size >= shared:
+            return size
+        engines = len(self._engines.ready)
+        products = engines - idle + max(round(waiting / shared), 1)
+        return shared if engines >= 2 * products else size
 
     def _deal_at(self, when: float) -> None:
         """A time that has passed means once the messages that have come together are all heard."""

@@ -78,6 +78,7 @@ class Engines:
         """Those that do every job but a pass or a prediction."""
         self.ready: list[Process] = []
         self.group_positions, self.graph_positions = 1, 0
+        self.shared_positions = 0 if on_gpus else engine.idle_cores.shared_positions
         self.forward_s = 0.0
         """How long a forward product has lately taken."""
         self.when_free: Callable[[], None] = lambda: None

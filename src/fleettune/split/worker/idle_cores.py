@@ -11,10 +11,14 @@ from fleettune.model import kernels
 from fleettune.model.config import ModelConfig
 
 MOST_CORES = 8
+POSITIONS_A_CORE = 12
+"""A shared product should have so many for each core that it can use. With fewer, it only waits for its matrices."""
 
 
 def useful_cores(config: ModelConfig) -> int:
     """How many cores gain by sharing one product: two at 135M, and eight at 1B (journal/shared-products.md)."""
+    if not (kernels.int8_build and kernels.compiled.suits(config)):
+        return 1  # products in float32 are numpy's
     millions = sum(math.prod(config.shape(name)) for name in config.projections(0)) / 1e6
     return min(max(round(math.sqrt(millions)), 1), MOST_CORES)
 
@@ -30,6 +34,11 @@ class IdleCores:
     def each(self) -> int:
         """How many cores a busy engine may use just now."""
         return self._each[0]
+
+    @property
+    def shared_positions(self) -> int:
+        """The size of a product for which small passes are best joined, or 0 if cores cannot share its matrices."""
+        return POSITIONS_A_CORE * self._useful if self._useful > 1 else 0
 
     def divide(self, engines: int, busy: int) -> None:
         """The head calls this whenever those numbers change. It takes effect in the middle of a product."""
