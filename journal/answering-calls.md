@@ -1,6 +1,7 @@
 # Answering devices without grpcio
 
 **This server was built, measured and removed.** It is in `2e4308b`: `wire/listener.py`, `wire/streams.py` and `tests/wire/test_serving.py`.
+Split servers have since [taken it up again](one-host-for-eight.md).
 
 **The problem.** Profiles put [much of a split server](many-passes.md) inside gRPC's asyncio layer, and [a GPU's host](gpu.md) stayed under
 100,000 tokens a second. Devices had gained by [speaking HTTP/2 themselves](transport.md), so servers might too.

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 SERVERS_A_GPU = 4
-"""One of them brings it to the worker. Each can feed about half of an H200 (journal/feeding-the-engines.md)."""
+"""One of them brings it to the worker. They share one or two cores for an H200 (journal/one-host-for-eight.md)."""
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,6 @@
 """Unary gRPC calls as a split server sees them: the HTTP/2 streams of one caller's line.
 
-With grpcio, over half of such a server's time went in handing bytes between sockets and threads
+With grpcio, which hands each piece between sockets and threads, a pass cost such a server half as much again
 (journal/one-host-for-eight.md). A caller that breaks the protocol or a limit loses its line.
 """
 
