@@ -108,6 +108,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Transport](transport.md): why a device speaks gRPC without grpcio.
 - [Company networks](company-networks.md): proxies, what `h2` costs, and the byte cap's reserve.
 - [Answering devices without grpcio](answering-calls.md): a third of the cost for a small call, no gain in a night, and so removed.
+- [One host for eight GPUs](one-host-for-eight.md): split servers take that server up again and save a third; each role's cost for a token, and what eight GPUs would need.
 - [Emulated devices](emulated-devices.md): what one costs, and how it is held to its memory.
 - [Many machines](many-machines.md): one emulation across them, with no remote shell.
 - [Eight machines](eight-machines.md): why a replica over them keeps only 58% for each core, and the store under power cuts.

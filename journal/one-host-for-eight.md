@@ -36,6 +36,15 @@ Microseconds a token, three runs of each in turn. The optimizer does the same wo
 
 So the server saves 36%, and not the half that its commit says from one early pair of runs. The small costs save about a tenth more there and in the engine, which is near the noise. They were not measured apart.
 
+A call alone, by `benchmarks.speed.answering`, in milliseconds and one run each. Pilots on cores have the same split servers, and passes like the second column.
+
+| | An echo of 100 bytes | of 20 KB | of 350 KB | A handshake and a call | KB a connection |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0.85 | 1.20 | 6.9 | **5.3** | 70 |
+| After | **0.43** | **0.51** | **2.9** | 8.1 | **34** |
+
+**A handshake costs more.** An idle connection is closed after 10 s, so a device that computes for longer than that between its passes gives back about what a pass saves. Replaying devices compute nothing, so these nights do not show it.
+
 Whole nights, one run each, all audited: `replayed_night MODEL OUT --window 85 --gpu-tflops 414 --tasks 2 --devices 500 --aggregators 1 --processes 2 --slow 0 --silent 0`. These are of the body.
 
 | | Tokens a second | A pass | A step | Split servers | Engine | Head | Optimizer | Store, aggregator, coordinator |
@@ -66,7 +75,7 @@ Steps then have a million tokens, and passes about 550.
 - Split servers are seven times their roofline. The profile is flat: 43% is the interpreter, 20% copying, 16% the kernel and 9% the cipher. A pass is copied five times after it is decrypted, and only code in C would change much of that.
 - An engine decodes each gradient to float32 and copies it three times, which is about a sixth of its time. The GPU could decode it, as it does activations. That waits for a GPU to try it on.
 - Replaying devices send a request all at once. A real link delivers it a few packets at a time, and each wakes the server. That cost was not measured, under either server.
-- Pilots on cores have the same split servers, and were not timed.
+- No whole pilot on cores was timed.
 
 ## What stays
 
