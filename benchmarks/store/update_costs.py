@@ -8,6 +8,7 @@ measured first, and is given apart. `--standing` blobs lie in the store beforeha
 """
 
 import asyncio
+import hashlib
 import json
 import os
 import random
@@ -16,6 +17,7 @@ import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import click
@@ -45,11 +47,15 @@ def lay_down_blobs(rig: Rig, count: int) -> None:
     nodes = [server.folder for server in rig.servers.values() if server.server.role == "store"]
     is_shared = rig.deployment.store.blobs == "folder"
     folders = [each / "blobs" / rig.store.identity for each in ([nodes[0].parent] if is_shared else nodes)]
-    for number in range(count):
-        name = f"lines.{10**15 + number}.{secrets.token_hex(32)}" + ("" if is_shared else f"@{secrets.token_hex(8)}")
-        (folders[0] / name).touch()
-        for folder in folders[1:]:
-            os.link(folders[0] / name, folder / name)
+    with ExitStack() as stack:
+        for node in rig.deployment.of_role("store") if count else ():  # or they would fetch from one another
+            stack.enter_context(rig.paused(node.name))
+        for number in range(count):
+            data, copy = b"%d" % number, "" if is_shared else f"@{secrets.token_hex(8)}"
+            name = f"lines.{10**15 + number}.{hashlib.sha256(data).hexdigest()}{copy}"
+            (folders[0] / name).write_bytes(data)
+            for folder in folders[1:]:
+                os.link(folders[0] / name, folder / name)
 
 
 def requests_of(rig: Rig, fleet: list[str], deed: str) -> list[tuple[calls.Call, object]]:
@@ -110,7 +116,7 @@ async def measure(
         await asyncio.to_thread(lay_down_blobs, rig, standing)
         if deed == "update":
             await make_up_legs(rig, names(devices), ticket)
-        await asyncio.sleep(IDLE_S if standing else 0)
+        await asyncio.sleep(3 * IDLE_S if standing else 0)
         before = rig.cpu_s()
         await asyncio.sleep(IDLE_S)
         idle, began = by_role(rig.cpu_s_since(before)), time.monotonic()
