@@ -13,7 +13,7 @@ from fleettune.wire import addresses, calls, connection
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Authority
 from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import Refused, TryAgain
+from fleettune.wire.refusals import Lost, Refused, TryAgain
 from fleettune.wire.serving import Limits, serving
 from tests.support.slow_link import slow_link
 from tests.support.store import reserve_ports
@@ -138,6 +138,16 @@ async def test_a_silent_server_is_given_up_sooner_only_if_a_coordinator_has_lost
         wire.rate, link._is_working = 0, True
         with pytest.raises(TryAgain, match=why):
             await echo(link, wire.address)
+
+
+async def test_a_leg_leaves_a_server_that_a_coordinator_has_lost_after_three_seconds_and_does_not_retry(authority):
+    async with split_server(authority) as wire, working_link(authority, is_lost=True) as link:
+        await echo(link, wire.address)
+        wire.rate, retries = 0, []
+        ticket = pb.Sealed(body=pb.Ticket(server_address=wire.address).SerializeToString())
+        with pytest.raises(Lost, match="for 3 s, and a coordinator has lost it"):
+            await asyncio.to_thread(Leg(link, None, ticket, retries.append)._call, calls.FORWARD, pb.ForwardRequest())
+        assert not retries
 
 
 async def test_a_server_that_answers_pings_is_waited_for_though_a_coordinator_has_lost_it(authority):

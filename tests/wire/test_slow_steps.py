@@ -59,6 +59,20 @@ async def test_a_worker_that_is_cut_off_is_left_out_and_then_dialled_anew(ends):
     await relay.close()
 
 
+async def test_a_worker_without_heartbeats_is_given_up_early_only_if_it_is_silent_too(ends, monkeypatch):
+    monkeypatch.setattr(tree, "SILENT_BEATS", 10**6)
+    monkeypatch.setattr(tree, "DOUBTED_BEATS", 5)
+    caller, near, far = ends
+    caller._is_lost = lambda address: True
+    workers, relay = [Callee("s", f"127.0.0.1:{near}", [])], Relay(near, far)
+    await relay.start()
+    assert await caller.gather(order(b"", seconds=3), workers) == [Outcome(done=[1])]
+    relay.cut()
+    async with asyncio.timeout(60):
+        assert await caller.gather(order(b""), workers) == [Outcome(unreached=["s"])]
+    await relay.close()
+
+
 @pytest.mark.parametrize("is_arriving", [True, False], ids=["as it arrives", "as its sum goes back"])
 async def test_a_step_whose_caller_is_lost_ends_without_an_error(ends, caplog, is_arriving):
     caller, near, far = ends

@@ -57,8 +57,9 @@ async def run(context: Context, settings: Settings) -> None:
     request_bytes = max(update_bytes, calls.PAGE_BYTES) + 1024
     limits = Limits(request_bytes, 5 + update_bytes / 4 / calls.SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
     peers = await Roster.of(context.store, "aggregator")
-    tree = Tree(context.credentials, context.route)
-    workers = Workers(await Roster.of(context.store, "split"), tree, lambda: context.store.is_in_reach, peers)
+    split_servers = await Roster.of(context.store, "split")
+    tree = Tree(context.credentials, context.route, split_servers.give_up_if_lost)
+    workers = Workers(split_servers, tree, lambda: context.store.is_in_reach, peers)
 
     def describe(door: Door) -> Member:
         is_full = time.monotonic() < context.vitals.found_store_full_at + FULL_LATELY_S

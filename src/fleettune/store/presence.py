@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import NoReturn
 
 import msgspec
@@ -16,6 +17,9 @@ from fleettune.store.succession import replaced_subject
 BEAT_S = 1.0
 LATE_AFTER_S = 1.2
 LOST_AFTER_S = 4.0
+LEAST_PATIENCE_S = 2.2
+"""A member whose beats have been punctual is silent once it has missed two."""
+_GAP_HALF_LIFE_S = 300.0
 
 
 class Sizes(msgspec.Struct, frozen=True, order=True):
@@ -104,6 +108,24 @@ async def beat(store: Store, member: Member) -> None:
     await store.bus.publish(f"members.{member.role}", with_version(msgspec.msgpack.encode(member)))
 
 
+@dataclass
+class _Rhythm:
+    """When one member's beats have been heard. They come late if it is busy, or if the store or the listener is."""
+
+    heard_at: float
+    longest_gap_s: float = 0.0
+
+    def hear(self, now: float) -> None:
+        gap_s, self.heard_at = now - self.heard_at, now
+        self.longest_gap_s *= math.pow(0.5, gap_s / _GAP_HALF_LIFE_S)
+        if gap_s < 2 * LOST_AFTER_S:  # a longer one was an outage
+            self.longest_gap_s = max(self.longest_gap_s, gap_s)
+
+    def is_silent(self, now: float) -> bool:
+        """Whether twice its longest recent gap has passed, within `LEAST_PATIENCE_S` and `LOST_AFTER_S`."""
+        return now - self.heard_at > min(max(2 * self.longest_gap_s, LEAST_PATIENCE_S), LOST_AFTER_S)
+
+
 class Roster:
     """The members of one role that have been heard lately, and that follow the same rules.
 
@@ -114,7 +136,7 @@ class Roster:
         """With `terms`, a member that has others is not heard: it has missed a rebase."""
         self._terms = terms
         self._heard: dict[str, tuple[float, Member]] = {}
-        self._heard_at: dict[str, float] = {}
+        self._rhythms: dict[str, _Rhythm] = {}
         """By address, of every member that there has been."""
         self._latest_rules = 0
         self._claims: dict[str, dict[int, ServerTerm]] = {}
@@ -143,13 +165,28 @@ class Roster:
     def serving(self) -> list[Member]:
         return [member for member in self.alive() if not (member.draining or member.is_stuck)]
 
+    def give_up_if_lost(self, peer_address: str) -> bool:
+        """For a caller that finds a split server silent. Returns whether its heartbeats have stopped too.
+
+        Then all the servers of its worker that are as silent count as lost, until they beat again.
+        """
+        called = [member for member in self.alive() if member.peer_address == peer_address]
+        if not all(self.is_lost(member.address) for member in called):
+            return False
+        workers = {member.worker for member in called}
+        for member in self.alive():
+            if member.worker in workers and self.is_lost(member.address):
+                del self._heard[member.name]
+        return True
+
     def is_late(self, name: str) -> bool:
         """Whether a live member has missed a beat."""
         return self._heard[name][0] < time.monotonic() - LATE_AFTER_S
 
     def is_lost(self, address: str) -> bool:
-        """Whether a member was heard at that address, and no longer is."""
-        return self._heard_at.get(address, math.inf) < time.monotonic() - LOST_AFTER_S
+        """Whether a member was heard at that address, and has fallen silent. For one who finds it silent too."""
+        rhythm = self._rhythms.get(address)
+        return rhythm is not None and rhythm.is_silent(time.monotonic())
 
     def ledger_time(self) -> float | None:
         now = time.monotonic()
@@ -179,7 +216,8 @@ class Roster:
             self._note_claim(member)
             heard_at, known = self._heard.get(member.name, (now, member))
             if member.term >= known.term or heard_at < now - LOST_AFTER_S:
-                self._heard[member.name], self._heard_at[member.address] = (now, member), now
+                self._heard[member.name] = now, member
+                self._rhythms.setdefault(member.address, _Rhythm(now)).hear(now)
         return None
 
     def _note_claim(self, member: Member) -> None:

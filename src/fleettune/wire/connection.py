@@ -34,6 +34,8 @@ SILENCE_S = 8
 """A server that shows no sign of life for this long is given up. It is sent a ping halfway through."""
 DOUBT_S = 5
 """By now the ping has had a second."""
+EARLY_DOUBT_S = 3
+"""Likewise, for a caller that is in a hurry, and pings sooner."""
 
 _PREFIX = struct.Struct(">?I")  # whether the message is compressed, and its length
 _WINDOW = 1 << 30
@@ -96,7 +98,7 @@ class Connection:
     """Any failure is an `OSError`, after which the connection is of no more use.
 
     `on_quiet` is told how many seconds a dial or a handshake has taken, after each, and when a call's silence reaches
-    `DOUBT_S`. It may raise `Silence`.
+    `DOUBT_S`, or `EARLY_DOUBT_S` if it `is_in_a_hurry`. It may raise `Silence`.
     """
 
     def __init__(
@@ -108,8 +110,9 @@ class Connection:
         traffic: Traffic,
         dial_s: float = SILENCE_S,
         on_quiet: Callable[[int], None] = lambda _: None,
+        is_in_a_hurry: bool = False,
     ) -> None:
-        self.address, self._on_quiet = address, on_quiet
+        self.address, self._on_quiet, self._is_in_a_hurry = address, on_quiet, is_in_a_hurry
         self._traffic, self._counted = traffic, (0, 0)
         self._server_name = server_name
         self._ip, name = "", tls_name(address, server_name)
@@ -130,7 +133,8 @@ class Connection:
                 on_failure.pop_all()
         except TimeoutError as error:
             note_timeout(self._ip)
-            raise Silence(f"it did not pick up ({error})") from None
+            kind = type(error) if isinstance(error, Silence) else Silence
+            raise kind(f"it did not pick up ({error})") from None
         except OSError:
             note_closed(address, self._ip)
             raise
@@ -263,15 +267,21 @@ class Connection:
         """
         earlier, self._delivered = self._delivered, self._meter.delivered()
         self._quiet_s = 1 if self._delivered - earlier > _PING_BYTES else self._quiet_s + 1
-        if self._quiet_s == SILENCE_S // 2:
+        if self._quiet_s == (EARLY_DOUBT_S - 1 if self._is_in_a_hurry else SILENCE_S // 2):
             self._http.ping(bytes(8))
         elif self._quiet_s >= SILENCE_S:
             raise Silence(f"no sign of life for {SILENCE_S} s")
         elif self._quiet_s == DOUBT_S:
             note_timeout(self._ip)  # so that whatever `on_quiet` dials goes through another proxy
-            began = time.monotonic()
-            self._on_quiet(DOUBT_S)
-            self._quiet_s += min(int(time.monotonic() - began), SILENCE_S - DOUBT_S - 1)
+            self._doubt(at_most_s=SILENCE_S - DOUBT_S - 1)
+        elif self._quiet_s == EARLY_DOUBT_S and self._is_in_a_hurry:
+            self._doubt(at_most_s=DOUBT_S - EARLY_DOUBT_S - 1)
+
+    def _doubt(self, at_most_s: int) -> None:
+        """Calls `on_quiet`, whose time counts as silence too."""
+        began = time.monotonic()
+        self._on_quiet(self._quiet_s)
+        self._quiet_s += min(int(time.monotonic() - began), at_most_s)
 
 
 def _headers(path: str, server_name: str, timeout_s: int) -> list[tuple[str, str]]:

@@ -12,10 +12,10 @@ from google.protobuf.message import DecodeError
 
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import LISTEN, LOCATE, MEASURE, OPEN, Call, Reply, Request
-from fleettune.wire.connection import DOUBT_S, SILENCE_S, Connection, Response, Silence
+from fleettune.wire.connection import DOUBT_S, EARLY_DOUBT_S, SILENCE_S, Connection, Response, Silence
 from fleettune.wire.files import load_key
 from fleettune.wire.identity import Credentials, dns_name
-from fleettune.wire.refusals import Crowded, Misconfigured, Reason, Refused, TryAgain, Unresponsive
+from fleettune.wire.refusals import Crowded, Lost, Misconfigured, Reason, Refused, TryAgain, Unresponsive
 from fleettune.wire.traffic import Traffic
 
 _OK, _RESOURCE_EXHAUSTED, _FAILED_PRECONDITION = 0, 8, 9
@@ -28,6 +28,10 @@ PROBES, SHORTEST_PROBE_S = 16, 60
 """How often an idle line is tested while a device listens on it. All of those cost a third of what a new line does."""
 UNASKED_BYTES = 10_000
 """A try that has cost more is repeated only by the caller, who may have a byte cap to ask."""
+
+
+class _AlsoToOthers(Silence):
+    """A coordinator has lost the server too."""
 
 
 class Link(Protocol):
@@ -70,7 +74,7 @@ class GrpcLink:
         except (OSError, DecodeError, ValueError) as error:
             failure, trouble = TryAgain, str(error)
             if isinstance(error, Silence) and not self._has_another_way:
-                failure = Unresponsive
+                failure = Lost if isinstance(error, _AlsoToOthers) else Unresponsive
                 self._suspect(_host(address))
         self.hang_up(call.role)
         raise failure(f"{call.role} at {address}: {trouble}")
@@ -108,7 +112,7 @@ class GrpcLink:
     def _on_quiet(self, address: str, role: str, quiet_s: int) -> None:
         deadline = time.monotonic() + LOCATE_S
         self._give_up_if_lost(address, role, quiet_s, deadline)
-        if role == OPEN.role and role in self._connections and "@" in address:
+        if role == OPEN.role and role in self._connections and "@" in address and quiet_s == DOUBT_S:
             with suppress(OSError, Misconfigured):
                 Connection(address, dns_name(role), self._tls, deadline, self._traffic).close()
                 self._has_another_way = True
@@ -116,7 +120,8 @@ class GrpcLink:
     def _give_up_if_lost(self, address: str, role: str, quiet_s: int, deadline: float) -> None:
         """A crowded coordinator keeps callers waiting for seconds, so it is asked about only once."""
         others = [each for each in self._coordinators() if each != address] if self._is_working else []
-        if not others or quiet_s not in ([DOUBT_S] if role == "coordinator" else [SLOW_DIAL_S, DOUBT_S]):
+        doubts_s = {"coordinator": [DOUBT_S], OPEN.role: [SLOW_DIAL_S, EARLY_DOUBT_S, DOUBT_S]}
+        if not others or quiet_s not in doubts_s.get(role, [SLOW_DIAL_S, DOUBT_S]):
             return
         asked = random.choice([each for each in others if _host(each) != _host(address)] or others)
         request, reply = pb.LocateRequest(address=address).SerializeToString(), pb.LocateReply()
@@ -126,7 +131,7 @@ class GrpcLink:
         ):
             reply.ParseFromString(cast(bytes, line.call(LOCATE.path, request, deadline).message))
         if reply.is_lost:
-            raise Silence(f"no sign of life for {quiet_s} s, and a coordinator has lost it too")
+            raise _AlsoToOthers(f"no sign of life for {quiet_s} s, and a coordinator has lost it too")
 
     def _exchange(self, address: str, call: Call, message: bytes, deadline: float) -> Response:
         self._has_another_way, spent = False, self._traffic.up + self._traffic.down
@@ -140,9 +145,10 @@ class GrpcLink:
         self.hang_up(call.role)
         dial_s = SUSPECT_DIAL_S if self._is_suspect(_host(address)) else SILENCE_S
         on_quiet = partial(self._on_quiet, address, call.role)
+        is_in_a_hurry = self._is_working and call.role == OPEN.role
         try:
             fresh = self._connections[call.role] = Connection(
-                address, dns_name(call.role), self._tls, deadline, self._traffic, dial_s, on_quiet
+                address, dns_name(call.role), self._tls, deadline, self._traffic, dial_s, on_quiet, is_in_a_hurry
             )
         except ssl.SSLCertVerificationError as error:
             raise Misconfigured(_why_untrusted(error, call.role, address)) from None

@@ -72,6 +72,10 @@ class Unresponsive(TryAgain):
     """The server gave no sign of life for as long as a link waits."""
 
 
+class Lost(Unresponsive):
+    """The server is silent, and a coordinator no longer hears it either. It is of no use to call it again."""
+
+
 class Crowded(TryAgain):
     """The server is up, but has as many callers as it will take. Calling again soon would only add to the crowd."""
 

@@ -11,6 +11,7 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import groupby
 from typing import Any
 
@@ -29,6 +30,8 @@ FAN_OUT = 8
 BEAT_S, SILENT_BEATS = 1.0, 5
 """A worker sends an empty piece this often while a step arrives or is worked on, and is given up after so many beats
 with no piece at all. A ping would not do: it waits behind the weights on a slow link."""
+DOUBTED_BEATS = 2
+"""So many are enough if its heartbeats have stopped too."""
 PIECE_BYTES = 256 << 10
 HUNG_S = 3600.0
 """A last resort, far beyond any step's length: a worker whose computing has stopped leaves the step by itself."""
@@ -88,6 +91,7 @@ async def _timed(call: Awaitable[bytes]) -> tuple[bytes, float]:
 @dataclass(eq=False)
 class _Connection:
     channel: grpc.aio.Channel
+    is_lost: Callable[[], bool]
     calls: int = 0
     used_at: float = 0.0
     pieces_heard: int = 0
@@ -109,7 +113,7 @@ class _Connection:
         try:
             while not (await asyncio.wait([reading], timeout=BEAT_S))[0]:
                 heard, silent_beats = self.pieces_heard, silent_beats + 1 if heard == self.pieces_heard else 0
-                if silent_beats == SILENT_BEATS:
+                if silent_beats == SILENT_BEATS or (silent_beats >= DOUBTED_BEATS and self.is_lost()):
                     raise TimeoutError("it is silent")
             if reading.cancelled():  # by gRPC
                 raise ConnectionError("the call was broken off")
@@ -124,11 +128,17 @@ class _Connection:
 class Tree:
     """One server's connections to the workers below it."""
 
-    def __init__(self, credentials: Credentials, route: Callable[[str], str] = str) -> None:
+    def __init__(
+        self,
+        credentials: Credentials,
+        route: Callable[[str], str] = str,
+        is_lost: Callable[[str], bool] = lambda address: False,
+    ) -> None:
+        """`is_lost` is asked about a worker that has fallen silent, and says whether to give it up already."""
         self._tls = grpc.ssl_channel_credentials(
             credentials.servers_ca_pem, credentials.key_pem, credentials.certificate_pem
         )
-        self._route = route
+        self._route, self._is_lost = route, is_lost
         self._connections: dict[str, _Connection] = {}
         self._given_up: set[_Connection] = set()
         self.failed_at: dict[str, float] = {}
@@ -198,7 +208,7 @@ class Tree:
     def _connection_to(self, address: str) -> _Connection:
         if address not in self._connections:
             channel = grpc.aio.secure_channel(self._route(address), self._tls, _OPTIONS + _DIALLING)
-            self._connections[address] = _Connection(channel, used_at=time.monotonic())
+            self._connections[address] = _Connection(channel, partial(self._is_lost, address), used_at=time.monotonic())
         return self._connections[address]
 
     async def _close_idle(self) -> None:

@@ -22,7 +22,7 @@ from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call, Reply, Request
 from fleettune.wire.link import Link
-from fleettune.wire.refusals import Reason, Refused, TryAgain, Unresponsive
+from fleettune.wire.refusals import Lost, Reason, Refused, TryAgain, Unresponsive
 from fleettune.wire.tensors import check_stamp, refusing_bad_tensors, trains_own_layers, update_codec
 
 MOST_LATE = 8
@@ -260,6 +260,8 @@ class Leg:
         while True:
             try:
                 return self._link.call(self.ticket.server_address, call, request, TIMEOUT_S)
+            except Lost:
+                raise
             except TryAgain as failure:
                 failed_at = failed_at or (started if isinstance(failure, Unresponsive) else time.monotonic())
                 if time.monotonic() + (pause_s := 2 * pause_s) > failed_at + RETRY_S:
