@@ -47,6 +47,34 @@ Each was added when a seeded test or a night failed without it.
 | Slow means 1.4 times the others, and not three times | A dawdler at 2.9 times set every step's length. Lanes had strikes for this |
 | A slow leg makes up for the steps that kept it out | Its passes stayed of 2 examples, in one step of 30. It cannot get ahead by this, which [had untaught its labels](one-lane.md) |
 
+## The whole pilot, with the budget as it first was
+
+400 devices of 200 examples on the small model, on 32 quiet cores, three times each in turn. `5690b599` has no [turns](legs-take-turns.md), and a slow device's first leg ran to its end.
+
+| | 31694c16 | [Before](the-pilot-after-one-lane.md), in other runs | `5690b599` |
+| --- | --- | --- | --- |
+| Half of the examples saved, s | 31.6, 33.7, 30.6 | 47 to 54 | 41.0, 42.8, 40.8 |
+| **Nine tenths saved, s** | **55.8, 60.5, 57.1** | 105 to 109 | **76.0, 83.3, 78.6** |
+| The night, s | 113 | 189 to 210 | 178 to 192 |
+| Mean held-out loss | 0.617 | 0.607 | 0.611, 0.604, 0.603 |
+| The median quick device: in its 70 passes; finished, s | 34; 46 | | 43; 56 |
+| The median slow device: its passes; finished, s | 5; 66 | | 14; 116 |
+| CPU seconds: split servers; the store; coordinators | 410; 85; 61 | | 445; 110; 91 |
+
+**So quick devices still took 22% longer than under 0.3.0, where the budget allows 9%.** The rest was not isolated. The likeliest cause is that each slow device's first pass ever holds a step for a second, since nobody knows yet that it is slow.
+There are 14 in a cluster, in a night of 45 s. The ledger knows them from then on, so a longer or a later night should not show this.
+
+## With a stand-in GPU
+
+`benchmarks.speed.replayed_night`, [scaled as before](pulling.md), on `b5907232`. Each is one run, and its audit held.
+
+| Useful time | Before | Now | The aim |
+| --- | --- | --- | --- |
+| Three tasks, 800 devices of which a third are slow | 82%, at a load of 201 | **93%**, at 75 | 95% |
+| One task | 53%, at 203 | **58%**, at 60 | 80% |
+
+Part of each gain may be the load's. Slow devices gave 4% of the first night's tokens, as before. One task stays far from its aim, since nothing fills its barrier.
+
 ## Slow devices' own labels
 
 `python -m benchmarks.robustness.latecomers FOLDER --data DATA --case slow`, with [legs that take turns](legs-take-turns.md), one seed. A figure is good to about 5 points.
