@@ -18,7 +18,7 @@ QUESTION = "What do 3 and 4 kilos weigh?"
 
 def answer_in_peft(folder: Path) -> str:
     """By the code on the export's card."""
-    code = re.search(r"```python\n(.*)```", (folder / "README.md").read_text(), re.DOTALL)[1]
+    code = re.search(r"```python\n(.*?)```", (folder / "README.md").read_text(), re.DOTALL)[1]
     exec(code.replace("new_tokens=100", "new_tokens=8"), names := {"adapter_folder": folder, "prompt": QUESTION})
     assert not any("vision" in name and "lora" in name for name, _ in names["model"].named_parameters())
     return names["answer"].strip()

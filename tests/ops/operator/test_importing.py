@@ -10,6 +10,7 @@ import pytest
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
+from fleettune.ledger.records import AnswerSet
 from fleettune.ledger.state import State
 from fleettune.ops.operator import tasks
 from fleettune.wire import fingerprint as wire
@@ -30,7 +31,7 @@ class Ledger:
 @pytest.fixture
 def ledger(monkeypatch) -> Ledger:
     monkeypatch.setattr(tasks.versions, "base_of", Mock())
-    monkeypatch.setattr(tasks, "_sample_of", lambda *_: tasks.Sample(MEAN_D, 20))
+    monkeypatch.setattr(tasks, "_sample_of", lambda *_: tasks.Sample(MEAN_D, 20, AnswerSet("any")))
     return Ledger()
 
 
