@@ -63,6 +63,8 @@ def name_with_serial(state: State, serial: str) -> str | None:
 
 def has_trained_with_no_serial(state: State, depot: str) -> bool:
     """Whether the depot has a device that has read examples, and that nothing would know again after a wipe."""
+    if not state.round.number:  # which spares a new fleet a walk over all devices for each that joins
+        return False
     trained = (name for name, each in state.devices.items() if (each.position or each.lines.number) and not each.serial)
     return any(depot_of(name) == depot for name in trained)
 
