@@ -117,6 +117,8 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Scaling](scaling.md): four causes of one tail, and an owner that fell behind.
 - [One cut for the fleet](choosing-the-cut.md): why devices do not each have their own, and how `plan` chooses it.
 - [Predicting a night](plan.md): two fitted models of a night, and why four plain limits replaced them.
+- [A cheap device](cheap-devices.md): a coordinator's roofline, a flood's collapse, and how often waiting devices call.
+- [Getting votes through](getting-votes-through.md): a queue at the split server, and what 24 tasks on a real model need.
 - [A flood](flood-benchmark.md): twelve thousand devices in one second.
 - [A year](a-year.md): trimming the ledger, where its old records go, and ten times the fleet.
 - [A thousand servers, and 400,000 devices](tenfold.md): a tree whose edges stay put, and what gives out first.

@@ -684,7 +684,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1434 | [A side cluster captures a device's link](1434-a-side-cluster-captures-a-devices-link.md) | mended |
 | 1445 | [Two tasks of free text with the same lengths and words share a cluster](1445-two-tasks-of-free-text-with-the-same-lengths-and-words-share-a-cluster.md) | a question in `status` |
 | 1446 | [A depot with long labels of its own is taken for another task](1446-a-depot-with-long-labels-of-its-own-is-taken-for-another-task.md) | a question in `status` |
-| 1447 | [Twelve thousand callers in one second slow a night](1447-twelve-thousand-callers-in-one-second-slow-a-night.md) | open |
+| 1447 | [Twelve thousand callers in one second slow a night](1447-twelve-thousand-callers-in-one-second-slow-a-night.md) | mended, with a limit |
 | 1500 | [A cut-off leg was taught twice if its file was away when the device next trained](1500-a-cut-off-leg-whose-file-was-away-was-taught-twice.md) | mended |
 | 1501 | [A server's start could crash servers on other machines](1501-a-servers-start-crashed-others.md) | mended |
 | 1520 | [After a new rule, held-back lines of an earlier export were not made again](1520-held-back-lines-of-an-export-were-not-made-again.md) | mended |
@@ -822,4 +822,5 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2304 | [Slow devices set the pace of every step](2304-slow-devices-set-the-pace-of-every-step.md) | mended |
 | 2360 | [At the usual cut, an LFM2 device sent a fixed code for each three tokens](2360-lfm2-sent-a-fixed-code-for-three-tokens.md) | mended |
 | 2370 | [A GPU whose driver was slow to start never began](2370-a-gpu-whose-driver-was-slow-never-began.md) | mended |
+| 2380 | [A short window cut the vote off, and most voters were turned away](2380-a-short-window-cut-the-vote-off.md) | mended |
 | 2470 | [A pair of store nodes never gave way to all three](2470-a-pair-never-gave-way-to-all-three.md) | mended |
