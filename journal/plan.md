@@ -1,6 +1,6 @@
 # Predicting a night
 
-The fitted model that most of this entry describes has been removed (it is in commit `87836a3`); [four plain limits](#four-plain-limits) replace it.
+The fitted model that most of this entry describes has been removed (it is in commit `87836a3`); [four plain limits](#four-plain-limits) and [a likely length](#a-likely-length) replace it.
 
 **The problem.** A buyer asks how many servers a fleet needs before there is any run to measure. A separate model of the system would drift
 from the real one, so `fleettune plan` asks the coordinator's own planner for each kind of device, and its own rules for the cycles. The target is
@@ -102,3 +102,43 @@ the error in those (our cores ran from 44 to 141 GFLOP/s) was always greater tha
 
 `--workload` and `--shared-cores` went too. They served only to fit the model to emulations, where devices share the servers' cores.
 One figure is held to a measurement by a test: a scanner's bytes at 1B widths, against the 562 MB that was scaled from a real leg. Since [predictions are 16 tokens](sixteen-tokens.md), that is 457 MB.
+
+## A likely length
+
+The limits say what gives out first, and a buyer still asks how long the night takes. `length.py` now answers in one formula, on top of the passes and legs that [the coordinator's own rules give](choosing-the-cut.md#the-bytes):
+
+> a start + √(the busiest device's own time² + the servers' time²) + a wait for each leg, and then the slow devices' own time
+
+The nights ran on two cores of a machine with a load of 45 to 90, with one core that computes. Each was projected with `--like` from another night of its model.
+
+**Options.** Adding the two times, where a device is in every step, was 43% long on SmolLM2: one device's link works while the server computes for the others. The root of the squares has no cases, and was within 20% of the first five.
+
+**Slow devices** were 44% long when I paced them like the rest. They fall behind, and then take their largest passes, mostly after the others have finished.
+
+**The first check failed.** With the formula frozen, three new nights were out by **+71%**, −3% and +19%. The miss was a SmolLM2 pilot. I had charged small passes for the cost of short nights, since on the small model that fitted.
+But the pilot's passes were as small as those of the night that gave the rate. What differed was the steps: the optimizer costs SmolLM2 0.68 s of a core for each, which was over half of the short night's CPU time, and under half of the pilot's.
+A report now has its passes and steps, and `--like` scales all three costs together. That also mended the servers' limit, which had been above the measured night.
+
+| Nights that it is now fitted to | Measured, s | Projected |
+| --- | --- | --- |
+| Small model, 6 devices | 31 | +1% |
+| ... 20, two of them slow | 90 | −25% |
+| ... 70, whose processes filled both cores | 117 | −28% |
+| ... 14, on source code | 86 | −2% |
+| ... 28, some slow | 126 | +16% |
+| SmolLM2, 10 devices and two tasks | 59 | −7% |
+| ... 12 and one task | 95 | +13% |
+
+It was then frozen again, and `benchmarks.deployment.plan_check` ran three more:
+
+| Night | Measured | Its length | Tokens | Devices' bytes |
+| --- | --- | --- | --- | --- |
+| SmolLM2-135M, 15 devices and three tasks | 121 s | −14% | +10% | +2% |
+| The small model, 12 devices on lines of Python | 144 s | −20% | −7% | −9% |
+| The small model, 22 devices, some of them slow | 156 s | −19% | +6% | −18% |
+
+All are within 25%, in one run, and all three lengths are short. Devices, the store and the engine shared the two cores, which `plan` does not know of.
+
+Tokens are mostly 4 to 10% over, since `plan` also counts the examples that devices hold back.
+
+**Coordinators and aggregators** are counted from measured costs: 7.4 ms for a device's first call and 30 ms for a leg, and 10 ms and 20 ms a megabyte for an update. No night has checked those counts.

@@ -52,10 +52,11 @@ def test_the_weakest_kind_limits_the_cuts_and_is_told_what_it_lacks(lack, why):
 
 
 def test_a_cap_that_no_cut_keeps_is_named_with_the_cap_that_would_do():
-    words = said(*AT_1B, "--kind", "scanner:mb-a-night=200")
+    tasks = "--task", "labels=40,2", "--task", "chats=64,16"
+    words = said(*AT_1B, *tasks, "--kind", "scanner:mb-a-night=200")
     assert "No cut suits every kind" in words and "recipe.cut" not in words
     needed = float(words.split("needs a cap of ")[1].split()[0])
-    assert cuts_of(plan(*AT_1B, "--kind", f"scanner:mb-a-night={needed + 0.1}")) == [1]
+    assert cuts_of(plan(*AT_1B, *tasks, "--kind", f"scanner:mb-a-night={needed}")) == [1]
 
 
 def test_a_kind_with_no_room_for_any_example_is_an_error():

@@ -117,3 +117,29 @@ def test_it_gives_the_bytes_that_a_real_scanner_moved_at_1b():
     """`benchmarks.speed.real_size` counted them on the sockets of one that trained 240 examples in two legs."""
     scanner = plan("--model", "1b", "--gpu", "--examples", 240)["kinds"]["scanner"]
     assert scanner["legs"] == 2 and scanner["bytes"] == pytest.approx(457e6 * 240 / 3000, rel=0.05)
+
+
+def test_more_devices_or_a_shorter_night_need_more_coordinators_and_aggregators():
+    assert plan("--scanners", 30)["roles"] == {"coordinators": 2, "coordinator_bytes": 110.6e6, "aggregators": 2}
+    usual, larger = plan()["roles"], plan("--scanners", 100_000)["roles"]
+    hurried = plan("--window", 900, "--examples", 1000)["roles"]
+    assert (usual["coordinators"], larger["coordinators"]) == (4, 8)
+    assert hurried["coordinators"] > usual["coordinators"] and hurried["aggregators"] > usual["aggregators"]
+    assert "It also needs 4 coordinators, with 910 MB each, and " in said()
+
+
+def test_a_nights_likely_length_is_above_its_limits_and_slow_devices_add_to_it_until_the_window_ends():
+    pilot = "--scanners", 40, "--examples", 300, "--servers", 4
+    quick, with_slow = plan(*pilot, "--slow", 0), plan(*pilot)
+    assert max(each["seconds"] for each in quick["limits"].values()) < quick["seconds"] == quick["normal_s"]
+    assert with_slow["seconds"] > 2 * with_slow["normal_s"] and "slow devices to go on for" in said(*pilot)
+    assert plan("--model", "1b", "--gpu")["seconds"] == 4 * 3600
+    assert "some examples will be left" in said("--servers", 5)
+
+
+def test_the_busiest_device_sets_the_length_of_a_night_with_servers_to_spare():
+    even, uneven = (
+        plan("--servers", 32, "--kind", f"van:devices=20,examples=300,most-examples={x}") for x in (300, 3000)
+    )
+    assert uneven["seconds"] > 2 * even["seconds"] and uneven["binds"] == "slowest device"
+    assert "correct most-examples" in said("--kind", "van:devices=20,examples=300,most-examples=200")

@@ -31,6 +31,7 @@ def emulated_night(
     takeovers = nights.ledger.of(lines.Takeover)
     return figures | {
         "faults_fired": len(measured.faults),
+        "steps": _count_steps(ledger),
         "cpu_seconds": cpu,
         "peak_mb": measured.peak_mb,
         "servers_peak_mb": measured.servers_peak_mb,
@@ -48,6 +49,12 @@ def emulated_night(
         "faults": [_fault(fault, ledger, timings, takeovers) for fault in measured.faults],
         "devices": devices,
     }
+
+
+def _count_steps(ledger: lines.Transcript) -> int:
+    """The replicas' steps that are in versions."""
+    updates = ledger.of(lines.ReplicaUpdate)
+    return len({(update.replica, step) for update in updates for leg in update.legs for step in leg.steps})
 
 
 def _busy_share(samples: Sequence[tuple[float, float, float]], until_s: float) -> float | None:

@@ -58,6 +58,7 @@ class Advice:
     def as_json(self) -> dict[str, Any]:
         answer = msgspec.to_builtins(self.night) | {
             "projected": True,
+            "roles": self.night.roles._asdict(),
             "limits": {name: limit._asdict() for name, limit in self.night.limits.items()},
             "tasks": [task._asdict() for task in self.question.work.tasks if task.name],
             "advised_cut": self.choice.advised,

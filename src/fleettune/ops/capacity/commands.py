@@ -27,7 +27,7 @@ _LINK: dict[str, Any] = {"type": (_POSITIVE, _POSITIVE), "metavar": "RTT_MS MBIT
     multiple=True,
     metavar="NAME:KEY=NUMBER,...",
     help="One of those kinds, or your own, as in van:devices=40,memory-mb=400. The other keys are gflops, rtt-ms, "
-    "mbit-s, mb-a-night, examples and slow. May be repeated.",
+    "mbit-s, mb-a-night, examples, most-examples and slow. May be repeated.",
 )
 @click.option("--device-gflops", type=_POSITIVE, help="What a normal device computes.  [default: by its kind]")
 @click.option("--examples", type=_SOME, default=3000, help="A device's, on an average night.")
@@ -58,7 +58,7 @@ _LINK: dict[str, Any] = {"type": (_POSITIVE, _POSITIVE), "metavar": "RTT_MS MBIT
 @click.option("--epsilon", type=click.FloatRange(0.01, 100), help="Plan for this privacy.epsilon.")
 @click.option("--json", is_flag=True)
 def plan(**options: Any) -> None:
-    """Choose the cut, project the least that a night can take, and name the limit that binds.
+    """Choose the cut, count the servers, project the night, and name the limit that binds.
 
     If you count one kind of device, the fleet has none of the kinds that you leave out.
     """

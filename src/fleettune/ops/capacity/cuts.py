@@ -3,12 +3,13 @@
 A fleet has one cut, and not one for each device (journal/choosing-the-cut.md).
 """
 
+import math
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from fleettune.device.limits import bytes_for_work
 from fleettune.ops.capacity.device_night import TooSmall, carries_whole_passes, device_night, has_costly_task
-from fleettune.ops.capacity.limits import LONG_DAY, Projection, project
+from fleettune.ops.capacity.limits import Projection, project
 from fleettune.ops.capacity.workload import Devices, Site, Work
 from fleettune.ops.status.words import duration
 
@@ -65,10 +66,10 @@ def _affords_the_full_plan(group: Devices, work: Work, site: Site) -> bool:
         return False
     on_the_full_plan = replace(work, wide_links=(group.kind,))
     try:
-        longest_s = max(device_night(group, task, on_the_full_plan, site, engines=1).own_s for task in work.tasks)
+        nights = [device_night(group.busiest, task, on_the_full_plan, site, engines=1) for task in work.tasks]
     except TooSmall:
         return False
-    return LONG_DAY * longest_s <= site.window_s
+    return max(night.own_s for night in nights) <= site.window_s
 
 
 def _deciding(work: Work) -> list[Devices]:
@@ -86,17 +87,23 @@ def _reach(group: Devices, work: Work, site: Site) -> Reach:
 
 
 def _obstacle(group: Devices, work: Work, site: Site) -> str:
-    for task in work.tasks:
-        doing = f" for {task.name}" if task.name else ""
+    """Names the task that needs most of what the group lacks, so that giving that much is enough."""
+    work, nights = replace(work, is_short_of_time=True), []
+    for task in sorted(work.tasks, key=lambda task: -task.longest):
         try:
-            night = device_night(group, task, work, site, engines=1)
+            nights.append(device_night(group, task, work, site, engines=1))
         except TooSmall:
-            return f"lacks the memory for an example of {task.longest:,} tokens{doing}"
-        if night.own_s > DEVICE_WINDOW_SHARE * site.window_s:
-            return f"needs {duration(night.own_s)}{doing}, which is over half of the window"
-        spent = night.bytes / night.share_in_window + night.release_bytes
-        if group.bytes_a_night and spent > bytes_for_work(group.bytes_a_night):
-            usable_share = bytes_for_work(spent) / spent
-            needed_mb, cap_mb = spent / usable_share / 2**20, group.bytes_a_night / 2**20
-            return f"needs a cap of {needed_mb:,.1f} MB{doing}, and has {cap_mb:,g}"
+            return f"lacks the memory for an example of {task.longest:,} tokens{_for(task.name)}"
+    longest = max(nights, key=lambda night: night.own_s)
+    if longest.own_s > DEVICE_WINDOW_SHARE * site.window_s:
+        return f"needs {duration(longest.own_s)}{_for(longest.task)}, which is over half of the window"
+    spent, name = max((night.bytes / night.share_in_window + night.release_bytes, night.task) for night in nights)
+    if group.bytes_a_night and spent > bytes_for_work(group.bytes_a_night):
+        usable_share = bytes_for_work(spent) / spent
+        needed_mb, cap_mb = math.ceil(spent / usable_share / 2**20), group.bytes_a_night / 2**20
+        return f"needs a cap of {needed_mb:,} MB{_for(name)}, and has {cap_mb:,g}"
     return ""
+
+
+def _for(task: str) -> str:
+    return f" for {task}" if task else ""

@@ -1,6 +1,7 @@
 """What a night costs one device, by the coordinator's own rules for its plan, its passes and its legs."""
 
 import math
+from contextlib import suppress
 from dataclasses import dataclass
 
 from fleettune.coordinator.admission.legs import leg_examples
@@ -20,6 +21,8 @@ from fleettune.wire.deadlines import DEADLINE_S, SLOW_EXTRA_S, deadline_s
 from fleettune.wire.refusals import Refused
 from fleettune.wire.tensors import update_codec
 
+TRIPS_A_LEG = 10
+"""Its check-in, opening, close and hand-in, and two for each of three handshakes."""
 FRAMING = 1.055
 """TLS, and the headers of packets of 1,500 bytes and of their acknowledgements."""
 
@@ -59,14 +62,10 @@ class DeviceNight:
 def device_night(group: Devices, task: Task, work: Work, site: Site, engines: int) -> DeviceNight:
     """Returns the night of those of the group that do this task. Raises `TooSmall` if they cannot."""
     config, recipe = work.config, work.recipe
-    plan, largest = _plan(group, task, work)
+    plan, largest = _plan(group, task, work, site)
     codec = Codec(plan.codec)
-    product_s = pass_flops(work, task, largest) / site.server_flops_per_s / 2
-    in_time = _examples_in_time(group, task, config, codec, deadline_s(product_s))
-    part = task.share / task.clusters
-    load = Load(examples=round(work.examples * part), devices=math.ceil(work.devices * part))
-    paced = pass_examples(group.examples, group.examples, load, recipe.batch)
-    size = 1.0 if work.is_private else max(1.0, min(paced, largest, in_time))
+    paced = pass_examples(group.examples, group.examples, _load(task, work, site), recipe.batch)
+    size = min(group.examples if group.is_slow else paced, largest)  # a slow one falls behind, and makes up for it
     passes = group.examples / size
     legs = _count_legs(group.examples, Recipe.batch if work.is_private else size, engines)
 
@@ -75,7 +74,8 @@ def device_night(group: Devices, task: Task, work: Work, site: Site, engines: in
     moved = FRAMING * (passes * _pass_bytes(config, task, size, plan) + legs * (own_layers + update))
     measuring = 2 * (own_layers + _measured_bytes(config, task))
     computing = passes * task.positions(size) * device_flops(config, plan.cut, plan.rank, plan.skips)
-    own_s = computing / group.flops_per_s + moved / group.bytes_per_s + 2 * passes * group.round_trip_s
+    trips = 2 * passes + TRIPS_A_LEG * legs
+    own_s = computing / group.flops_per_s + moved / group.bytes_per_s + trips * group.round_trip_s
     served = passes * pass_flops(work, task, size)
     seconds = own_s + served / site.server_flops_per_s
     share = min(1.0, site.window_s / seconds)
@@ -121,14 +121,27 @@ def _planner(work: Work) -> Planner:
     return Planner(work.config, work.recipe, work.token_limit, Codec.INT8, wide_links=work.wide_links)
 
 
-def _plan(group: Devices, task: Task, work: Work) -> tuple[Plan, float]:
-    """The coordinator's plan for the device, and the most examples that its memory allows in a pass."""
+def _plan(group: Devices, task: Task, work: Work, site: Site) -> tuple[Plan, float]:
+    """The coordinator's plan for the device, and the most examples that its memory and its link allow in a pass."""
     planner, backlog = _planner(work), _backlog(task)
     try:
         plan = planner.plan(group.memory_bytes, backlog, work.recipe.batch, group.is_slow, group.kind)
     except Refused:
         raise TooSmall from None
-    return plan, planner.largest_pass(group.memory_bytes, backlog)
+    in_memory = planner.largest_pass(group.memory_bytes, backlog)
+    product_s = pass_flops(work, task, in_memory) / site.server_flops_per_s / 2
+    in_time = _examples_in_time(group, task, work.config, Codec(plan.codec), deadline_s(product_s))
+    return plan, 1.0 if work.is_private else max(min(in_memory, in_time), 1.0)
+
+
+def _load(task: Task, work: Work, site: Site) -> Load:
+    """A cluster's work, by which the coordinator sizes its passes. A kind that lacks the memory has no say."""
+    passes = [0.0]
+    for group in () if work.is_short_of_time else work.fleet:
+        with suppress(TooSmall):
+            passes.append(0.0 if group.is_slow else group.most_examples / _plan(group, task, work, site)[1])
+    part = task.share / task.clusters
+    return Load(examples=round(work.examples * part), devices=math.ceil(work.devices * part), most_passes=max(passes))
 
 
 def _backlog(task: Task) -> pb.Backlog:

@@ -2,6 +2,7 @@
 
 import json
 import tempfile
+from contextlib import suppress
 from dataclasses import replace
 from functools import cache
 from pathlib import Path
@@ -17,9 +18,10 @@ from fleettune.model.tokens import DEFAULT_LIMIT, Encoder
 from fleettune.ops.capacity import hardware
 from fleettune.ops.capacity.device_kinds import GFLOPS
 from fleettune.ops.capacity.device_night import pass_flops
+from fleettune.ops.capacity.length import core_s
 from fleettune.ops.capacity.read_kinds import MBIT, Kind, counts_devices, groups_of, read_kinds, usual_memory_mb
 from fleettune.ops.capacity.read_tasks import read_tasks, task_of_lengths
-from fleettune.ops.capacity.workload import Site, Task, Work
+from fleettune.ops.capacity.workload import Core, Site, Task, Work
 from fleettune.ops.operator.options import model_path
 
 _COUNTS = {"scanner": "scanners", "tablet": "tablets", "box": "boxes"}
@@ -45,11 +47,12 @@ def read_question(options: dict[str, Any], given: set[str]) -> Question:
         options |= dict.fromkeys(set(_COUNTS.values()) - given, 0)
     kinds = _kinds(options)
     work = _work(options, given, kinds)
-    options["server_gflops"] = options["server_gflops"] or _server_gflops(options, work)
+    options["server_gflops"], core = _server_rate(options, work)
     site = Site(
         window_s=options["window"],
         servers=options["servers"],
         server_flops_per_s=options["server_gflops"] * 1e9,
+        core=core,
         server_link=options["server_mbit_s"] * MBIT,
         uplink=options["uplink_mbit_s"] * MBIT,
         store=options["store_mb_s"] * 1e6,
@@ -117,24 +120,40 @@ def _kinds(options: dict[str, Any]) -> dict[str, Kind]:
     return kinds
 
 
-def _server_gflops(options: dict[str, Any], work: Work) -> float:
-    if options["like"]:
-        flops = sum(task.share * pass_flops(work, task, Recipe.batch) for task in work.tasks)
-        tokens = sum(task.share * Recipe.batch * task.tokens for task in work.tasks)
-        return flops / tokens * _tokens_a_split_second(options["like"]) / 1e9
-    if options["gpu"]:
-        return hardware.GPU_GFLOPS
-    return hardware.SMALL_MODEL_GFLOPS if work.config.is_small else hardware.CORE_GFLOPS
+def _server_rate(options: dict[str, Any], work: Work) -> tuple[float, Core | None]:
+    """Each server's GFLOP/s, and what is known of it as a core."""
+    usual = hardware.SMALL_MODEL_GFLOPS if work.config.is_small else hardware.CORE_GFLOPS
+    if not options["like"]:
+        gflops = options["server_gflops"] or (hardware.GPU_GFLOPS if options["gpu"] else usual)
+        return gflops, None if options["gpu"] else Core(gflops * 1e9)
+    night = _measured(options["like"])
+    examples = night.tokens / sum(task.share * task.tokens for task in work.tasks)
+    size = max(examples / night.passes, 1) if night.passes else Recipe.batch
+    flops = sum(task.share * pass_flops(work, task, size) for task in work.tasks) * examples / size
+    if options["gpu"] or not night.steps:
+        return flops / night.cpu_s / 1e9, None
+    usual_s = core_s(work, flops / usual / 1e9, passes=night.passes, steps=night.steps)
+    return flops / night.cpu_s / 1e9, Core(usual * 1e9, slowness=night.cpu_s / usual_s, is_measured=True)
 
 
-def _tokens_a_split_second(report: Path) -> float:
-    try:
+class _Measured(NamedTuple):
+    """The split servers' work in a night. An earlier release's report has no passes and no steps."""
+
+    tokens: float
+    cpu_s: float
+    passes: float
+    steps: float
+
+
+def _measured(report: Path) -> _Measured:
+    with suppress(OSError, ValueError, LookupError, TypeError):
         night = json.loads(report.read_text())["nights"][-1]
         if night["tokens_merged"] and "cpu_seconds" not in night:
             raise UserError(
                 f"{report} lacks the servers' CPU time, which only `fleettune emulate` measures: "
                 "name an emulated night's report, or give --server-gflops."
             )
-        return 1 / (float(night["cpu_seconds"]["split"]) / night["tokens_merged"])
-    except (OSError, ValueError, LookupError, TypeError, ZeroDivisionError):
-        raise UserError(f"{report} does not report a night that trained: name the report.json of one.") from None
+        tokens, cpu_s = float(night["tokens_merged"]), float(night["cpu_seconds"]["split"])
+        if tokens and cpu_s:
+            return _Measured(tokens, cpu_s, passes=float(night.get("passes", 0)), steps=float(night.get("steps", 0)))
+    raise UserError(f"{report} does not report a night that trained: name the report.json of one.")

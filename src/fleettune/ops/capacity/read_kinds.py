@@ -7,11 +7,11 @@ from dataclasses import asdict, dataclass, fields, replace
 from fleettune.device.limits import MEMORY_SLACK
 from fleettune.device.memory import SHARE
 from fleettune.errors import UserError
-from fleettune.ops.capacity.device_kinds import AT_REST_MB, MEMORY_MB, SLOWDOWN
+from fleettune.ops.capacity.device_kinds import AT_REST_MB, MEMORY_MB, SLOWDOWN, long_day
 from fleettune.ops.capacity.workload import Devices
 
 MBIT = 125_000
-_NOT_FOR_TRAINING_MB = AT_REST_MB + (MEMORY_SLACK >> 20)
+NOT_FOR_TRAINING_MB = AT_REST_MB + (MEMORY_SLACK >> 20)
 _MAY_BE_ZERO = "devices", "slow"
 
 
@@ -27,12 +27,13 @@ class Kind:
     rtt_ms: float
     mbit_s: float
     slow: float = 0.0
+    most_examples: float | None = None
     mb_a_night: float | None = None
 
 
 def usual_memory_mb(name: str) -> float:
     """Returns what such a device takes if it is given no limit: its own needs, and half of its memory."""
-    return _NOT_FOR_TRAINING_MB + SHARE * MEMORY_MB[name]
+    return NOT_FOR_TRAINING_MB + SHARE * MEMORY_MB[name]
 
 
 def read_kinds(options: Sequence[str], usual: dict[str, Kind]) -> dict[str, Kind]:
@@ -60,7 +61,9 @@ def counts_devices(option: str) -> bool:
 
 def groups_of(name: str, kind: Kind) -> Iterator[Devices]:
     """Yields the kind's normal devices and its slow ones, if it has any of each."""
-    memory_bytes = max((kind.memory_mb - _NOT_FOR_TRAINING_MB) * 2**20, 0)
+    memory_bytes = max((kind.memory_mb - NOT_FOR_TRAINING_MB) * 2**20, 0)
+    if kind.most_examples and kind.most_examples < kind.examples:
+        raise UserError(f"The busiest {name} has fewer examples than the mean one: correct most-examples or examples.")
     slow = round(kind.devices * kind.slow)
     for number, slowdown in (int(kind.devices) - slow, 1), (slow, SLOWDOWN):
         if number:
@@ -68,6 +71,7 @@ def groups_of(name: str, kind: Kind) -> Iterator[Devices]:
                 kind=name,
                 number=number,
                 examples=int(kind.examples),
+                most_examples=int(kind.most_examples or kind.examples * long_day(number)),
                 memory_bytes=int(memory_bytes),
                 flops_per_s=kind.gflops * 1e9 / slowdown,
                 round_trip_s=slowdown * kind.rtt_ms / 1000,
@@ -88,7 +92,7 @@ def _assignment(text: str) -> tuple[str, float]:
         value = math.nan
     if not 0 <= value < math.inf or (value == 0 and key not in _MAY_BE_ZERO):
         raise UserError(f"Cannot read {text!r} in --kind: give a positive number.")
-    if key in ("devices", "examples") and not value.is_integer():
+    if key in ("devices", "examples", "most-examples") and not value.is_integer():
         raise UserError(f"Cannot read {text!r} in --kind: give a whole number.")
     if key == "slow" and value > 1:
         raise UserError(f"Cannot read {text!r} in --kind: give the share that is ten times slower, such as 0.15.")

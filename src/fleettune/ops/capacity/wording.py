@@ -44,6 +44,12 @@ def describe_night(night: Projection, work: Work, window_s: float, obstacles: di
     fits = "fits in" if binding.seconds <= window_s else "is longer than"
     yield f"The limit that binds is the {night.binds}. It {fits} the window of {duration(window_s)}."
     yield f"For a shorter night, {binding.remedy}."
+    yield _likely_length(night, window_s)
+    roles = night.roles
+    yield (
+        f"It also needs {roles.coordinators} coordinators, with {roles.coordinator_bytes / 1e6:,.0f} MB each, "
+        f"and {roles.aggregators} aggregators. Each takes a core, and one of each is a spare."
+    )
     yield f"\n  {'':16}{'devices':>9}{'rank':>6}{'plan':>7}{'mean day':>13}{'in window':>11}{'MB each':>10}"
     for kind, cost in night.kinds.items():
         plan = f"{cost.rank:>6}{'light' if cost.is_light else 'full':>7}"
@@ -82,6 +88,17 @@ def describe_assumed(assumed: dict[str, Any]) -> Iterator[str]:
     yield "Assumed, since they were not given:"
     for option, value in assumed.items():
         yield f"  {option} " + " ".join(f"{each:g}" for each in (value if isinstance(value, tuple) else [value]))
+
+
+def _likely_length(night: Projection, window_s: float) -> str:
+    if night.normal_s > window_s:
+        return (
+            f"With waiting it is likely to need {duration(night.normal_s)}, so some examples will be left for the next."
+        )
+    if night.seconds > night.normal_s:
+        end = "until its window ends" if night.seconds >= window_s else f"for {duration(night.seconds)}"
+        return f"With waiting it is likely to take {duration(night.normal_s)}, and slow devices to go on {end}."
+    return f"With waiting it is likely to take {duration(night.seconds)}."
 
 
 def _span(cuts: range) -> str:

@@ -37,6 +37,8 @@ class Devices(NamedTuple):
     number: int
     examples: int
     """Each one's, on an average night."""
+    most_examples: int
+    """The busiest one's."""
     memory_bytes: int
     """What each gives to training."""
     flops_per_s: float
@@ -45,6 +47,10 @@ class Devices(NamedTuple):
     bytes_a_night: float | None
     """The cap on its link."""
     is_slow: bool = False
+
+    @property
+    def busiest(self) -> "Devices":
+        return self._replace(examples=self.most_examples)
 
     @property
     def name(self) -> str:
@@ -64,6 +70,8 @@ class Work:
     """Under `privacy.epsilon`, a pass has one example."""
     wide_links: tuple[str, ...] = ()
     """As in the coordinator's settings."""
+    is_short_of_time: bool = False
+    """Clusters then stop cutting their passes to match their neediest device."""
 
     @property
     def clusters(self) -> int:
@@ -78,6 +86,15 @@ class Work:
         return sum(group.number * group.examples for group in self.fleet)
 
 
+class Core(NamedTuple):
+    """A core whose passes and steps are counted apart from their arithmetic."""
+
+    flops_per_s: float
+    slowness: float = 1.0
+    """What a night was measured to take, over what it would take a usual core of that rate."""
+    is_measured: bool = False
+
+
 @dataclass(frozen=True)
 class Site:
     """The servers' side."""
@@ -86,6 +103,8 @@ class Site:
     servers: int | None
     """None asks for as many as the window needs."""
     server_flops_per_s: float
+    core: Core | None
+    """None for GPUs, and where only that rate is known. It then stands for all of a server's work."""
     server_link: float
     uplink: float
     store: float

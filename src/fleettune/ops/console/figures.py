@@ -73,6 +73,7 @@ def night_figures(nights: Nights, number: int) -> Figures:
         "seconds": round(seconds, 3),
         "examples_merged": sum(update.examples for update in merged),
         "tokens_merged": tokens,
+        "passes": sum(update.steps for update in merged),
         "why_closed": closed[0].why if closed else None,
         "seconds_to_review": max((round(line.t - opened_at, 3) for line in ledger.of(lines.Review)), default=None),
         "versions": len(merges),

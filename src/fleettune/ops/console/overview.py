@@ -8,8 +8,9 @@ import msgspec
 from msgspec import Struct
 
 from fleettune.ledger.review import UNIT
+from fleettune.ops.console.decisions import release_notices
 from fleettune.ops.console.watch import Watch
-from fleettune.ops.operator.versions import caveat_in_words, in_words
+from fleettune.ops.operator.versions import caveat_in_words
 from fleettune.ops.status import adoption
 from fleettune.ops.status.data_health import NAMED, fleet_in_words
 from fleettune.ops.status.evaluating import awaited_sets
@@ -45,15 +46,7 @@ class Overview(Progress):
 
 def overview(progress: Progress, watch: Watch) -> Overview:
     servers, refused = _servers(watch), sum((Counter(member.refusals) for member in watch.members()), Counter())
-    unreleased = [
-        in_words(each.review, each.title, progress.is_private)
-        for each in progress.clusters
-        if each.review and each.has_notice
-    ]
-    for each in progress.clusters:
-        for taken in filter(None, (each.adoption, each.trial)):
-            unreleased += adoption.warnings(taken, each.title)
-        unreleased += [in_words(each.passed, each.title, progress.is_private)] if each.passed else []
+    unreleased = release_notices(progress.clusters, progress.is_private)
     view = Overview(
         **msgspec.structs.asdict(progress),
         warnings=_warnings(watch, servers) + unreleased + [*map(_doubt_in_words, progress.doubted.items())][:NAMED],
