@@ -90,6 +90,12 @@ TINY = {
     "deployment.gpu_nights": Tiny(
         "{out} --gpus=0 --cores=1 --nights=2 --examples=40", f"TASKS, DEVICES_A_TASK, CHECKED = 2, 2, 20; {NO_VERDICT}"
     ),
+    "deployment.plan_check": Tiny(
+        "{out}",
+        "RATES[SMALL] = Night(SMALL, '--devices=3 --examples=24 --tasks=chat=1 --slow=0')\n"
+        "CHECKED = {'rate of small': RATES[SMALL]}\n" + NO_VERDICT,
+    ),
+    "speed.asking": Tiny("{out} --model={model} --questions=1"),
     "quality.against_peft": Tiny(
         "{out} --data={inputs} --model={model} --devices=4 --examples=60 --rate=0.002 -- --split-servers=1"
     ),

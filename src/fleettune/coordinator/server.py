@@ -18,6 +18,7 @@ from fleettune.coordinator.listeners import Listeners
 from fleettune.coordinator.model_downloads import ModelDownloads, read_gguf
 from fleettune.coordinator.privacy import WantedPrivacy
 from fleettune.coordinator.releases.adapter_downloads import AdapterDownloads
+from fleettune.coordinator.releases.asking import AskingService
 from fleettune.coordinator.releases.evaluation_set import EvaluationSets
 from fleettune.coordinator.releases.holdings import HoldingsService
 from fleettune.coordinator.releases.markers import Markers
@@ -138,6 +139,7 @@ async def run(context: Context, settings: Settings) -> None:
             calls.ADAPTER: with_the_round(adapters.fetch),
             calls.COMPARE: with_the_round(holdings.compare),
             calls.HOLDINGS: holdings.report,
+            calls.ASKING: AskingService(context, view, catch_up.enrolled, settings.questions_a_minute).ticket,
         }
         enrollment: Handlers = {calls.JOIN: EnrollmentService(ledger, joining.signer).join} if joining else {}
         reach, is_proxied = StoreReach(store), context.is_proxied

@@ -56,6 +56,11 @@ class Settings:
     """Your own, for evaluation sets: each "MODULE:FUNCTION", or "TASK=MODULE:FUNCTION" for one task. Given the model's
     answer and the right one, it returns a number. A night on which that clearly falls is held."""
 
+    # A device of 300 MB can then ask a model that it cannot hold. Off, since split servers could read the questions,
+    # and must run by day. Set it if you accept both (journal/asking-through-the-servers.md).
+    questions_a_minute: int | None = None
+    """How many questions each device may put through the split servers in a minute. Unset, none may."""
+
     def __post_init__(self) -> None:
         if odd := [each for each in self.metrics if not re.fullmatch(r"([^=]+=)?[\w.]+:[\w.]+", each)]:
             raise ValueError(f"the metric {odd[0]!r} is not MODULE:FUNCTION or TASK=MODULE:FUNCTION: correct it")

@@ -46,8 +46,8 @@ def ask(
     return encoder.answer_in(_written(layers, prompt, most_tokens, {config.eos_id, *encoder.end_ids()}))
 
 
-def adapter_for(state: Path, task: str) -> tuple[Path, Facts]:
-    """Returns the folder of that task's adapter, or of the one in use, and what it is."""
+def link_for(state: Path, task: str) -> Path:
+    """Returns the link to that task's adapter, or to the one in use."""
     folder = AdapterFolder(state)
     if task:
         links = [link for link, facts in folder.links().items() if task in (facts.cluster, link.name)]
@@ -55,7 +55,12 @@ def adapter_for(state: Path, task: str) -> tuple[Path, Facts]:
         links = [folder.in_use] if folder.in_use.exists() else []
     if not links:
         raise UserError(f"{state} has no adapter{f' of {task}' if task else ''}: run `fleettune fetch`.")
-    adapter = links[0].resolve()
+    return links[0]
+
+
+def adapter_for(state: Path, task: str) -> tuple[Path, Facts]:
+    """Returns the folder to which that link leads and what it has, once its weights are checked."""
+    adapter = link_for(state, task).resolve()
     if is_damaged(adapter) or not (facts := Facts.read(adapter)):
         raise UserError(f"{adapter} is damaged: run `fleettune fetch`.")
     return adapter, facts

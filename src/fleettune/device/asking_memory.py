@@ -47,12 +47,22 @@ def layers_to_keep(config: ModelConfig, prompt: int, most_tokens: int, limit: in
     in_a_layer = device_bytes(config, cut=1, rank=1, version_rank=1, positions=prompt)
     caches = cache_bytes(config, range(config.layers), prompt + most_tokens)
     needed = resident_bytes() + MEMORY_SLACK + caches + in_a_layer + 2 * a_layer
-    if needed > limit:
-        raise UserError(
-            f"Answering on this device needs {math.ceil(needed / 2**20)} MB, and it allows {limit >> 20}: "
-            "raise --memory-mb, or shorten the question or --tokens."
-        )
+    _require(needed, limit, "raise --memory-mb, shorten the question or --tokens, or use --remote")
     return min((limit - needed) // max(a_layer, 1), config.layers)
+
+
+def require_memory_for_own_layers(config: ModelConfig, cut: int, positions: int, limit: int) -> None:
+    """Raises `UserError` if so many positions of the device's own layers would take the process past the limit."""
+    in_layers = device_bytes(config, cut, rank=1, version_rank=1, positions=positions)
+    _require(
+        resident_bytes() + MEMORY_SLACK + in_layers, limit, "raise --memory-mb, or shorten the question or --tokens"
+    )
+
+
+def _require(needed: int, limit: int, remedy: str) -> None:
+    if needed > limit:
+        needed_mb = math.ceil(needed / 2**20)
+        raise UserError(f"Answering on this device needs {needed_mb} MB, and it allows {limit >> 20}: {remedy}.")
 
 
 def _kept_bytes(config: ModelConfig, layer: int) -> int:

@@ -23,6 +23,7 @@ from fleettune.model.gpu.claim import count_gpus
 from fleettune.model.heap import keep_freed_memory
 from fleettune.model.noise import ERROR_GAIN
 from fleettune.model.server_half import is_possible_gradient
+from fleettune.split.answering import Answerer
 from fleettune.split.demand import BusyShare, legs_wanted
 from fleettune.split.evaluation import Evaluator
 from fleettune.split.marking import mark_for_coordinators
@@ -84,6 +85,7 @@ async def _serve(context: Context, server: "SplitServer", coordinators: Roster) 
         calls.CLOSE: server.close,
         calls.EVALUATE: server.evaluator.evaluate,
         calls.PREDICT: server.evaluator.predict,
+        calls.ASK: server.answerer.ask,
     }
     reach = StoreReach(context.store, server.admit)
 
@@ -92,7 +94,7 @@ async def _serve(context: Context, server: "SplitServer", coordinators: Roster) 
         return (reach.admit if call in (calls.OPEN, calls.EVALUATE) else server.admit)(device, call)
 
     async with (
-        running(reach.watch(), server.mark_evaluation_sets()),
+        running(reach.watch(), server.mark_evaluation_sets(), server.answerer.run()),
         serving_steps(context.peer_listen, context.credentials, server.orders.obey),
         serving(context.listen, context.credentials, handlers, limits, admit, server.has_business, context.is_proxied),
         running(server.tidy(), coordinators.keep_checking_rules(), _keep_agreeing(coordinators, terms)),
@@ -155,6 +157,7 @@ class SplitServer:
         self._opened_at: dict[int, float] = {}
         self.orders = Orders(context, self.worker, self.pool)
         self.evaluator = Evaluator(context, self._versions, self.pool, coordinators)
+        self.answerer = Answerer(context, coordinators)
 
     @asynccontextmanager
     async def admit(self, device: str, call: calls.Call) -> AsyncIterator[None]:
@@ -170,7 +173,7 @@ class SplitServer:
             yield
 
     def has_business(self, device: str) -> bool:
-        return device in self.pool.slots or self.evaluator.is_measuring(device)
+        return device in self.pool.slots or self.evaluator.is_measuring(device) or self.answerer.is_asking(device)
 
     async def open(self, device: str, request: pb.OpenRequest) -> pb.OpenReply:
         ticket = self._context.seal.verify(request.ticket, pb.Ticket, device)
@@ -271,6 +274,7 @@ class SplitServer:
                 is_cut_off=is_missed or not context.store.is_in_reach,
             )
             self.evaluator.tidy(now)
+            self.answerer.tidy(now)
 
     async def drain(self) -> None:
         """Tells the coordinators to send nobody more, and lets its legs close and owners read its worker's layers."""

@@ -29,6 +29,8 @@ FOLLOWED_NIGHTS = 7
 LONGEST_RULE_LABEL = 40
 MOST_COUNTED_RULES = 8
 """The rules for secrets whose counts one check-in gives."""
+MOST_AVOIDED = 8
+"""The most split servers that a device names as having failed its question."""
 MOST_MEASURED = 128
 """The most examples in one device's measurement."""
 
@@ -63,6 +65,7 @@ MEASURE = Call("coordinator", "Measure", pb.MeasureRequest, pb.MeasureReply)
 ADAPTER = Call("coordinator", "Adapter", pb.AdapterRequest, pb.AdapterReply)
 COMPARE = Call("coordinator", "Compare", pb.CompareRequest, pb.CompareReply)
 HOLDINGS = Call("coordinator", "Holdings", pb.HoldingsRequest, pb.HoldingsReply)
+ASKING = Call("coordinator", "Asking", pb.AskingRequest, pb.AskingReply)
 LOCATE = Call("coordinator", "Locate", pb.LocateRequest, pb.LocateReply)
 LISTEN = Call("coordinator", "Listen", pb.ListenRequest, pb.ListenReply)
 JOIN = Call("coordinator", "Join", pb.JoinRequest, pb.JoinReply)
@@ -72,6 +75,7 @@ BACKWARD = Call("split", "Backward", pb.BackwardRequest, pb.BackwardReply)
 CLOSE = Call("split", "Close", pb.CloseRequest, pb.CloseReply)
 EVALUATE = Call("split", "Evaluate", pb.EvaluateRequest, pb.EvaluateReply)
 PREDICT = Call("split", "Predict", pb.PredictRequest, pb.PredictReply)
+ASK = Call("split", "Ask", pb.AskRequest, pb.AskReply)
 RECOUNT = Call("aggregator", "Recount", pb.RecountRequest, pb.RecountReply)
 HAND_IN = Call("aggregator", "HandIn", pb.HandInRequest, pb.HandInReply)
 STORE_LIST = Call("aggregator", "StoreList", pb.StoreListRequest, pb.StoreListReply)

@@ -10,14 +10,14 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
 
-Document = TypeVar("Document", pb.Ticket, pb.Receipt, pb.EvaluationTicket)
+Document = TypeVar("Document", pb.Ticket, pb.Receipt, pb.EvaluationTicket, pb.AskingTicket)
 
 
 @dataclass(frozen=True)
 class Seal:
     key: bytes
 
-    def sign(self, document: pb.Ticket | pb.Receipt | pb.EvaluationTicket) -> pb.Sealed:
+    def sign(self, document: pb.Ticket | pb.Receipt | pb.EvaluationTicket | pb.AskingTicket) -> pb.Sealed:
         body = document.SerializeToString()
         return pb.Sealed(body=body, signature=self._signature(type(document), body))
 

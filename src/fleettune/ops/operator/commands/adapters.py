@@ -323,6 +323,9 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
     metavar="MB",
     help="With --state: for the whole process.  [default: the device's]",
 )
+# Answers with a model that the device cannot hold. Off, since a split server could read the question. Give it where the
+# operator has set `coordinator.questions_a_minute` (journal/asking-through-the-servers.md).
+@click.option("--remote", is_flag=True, help="On a device: have the split servers run all but its own layers.")
 @deployment_option
 def ask(
     tasks: tuple[str, ...],
@@ -332,22 +335,27 @@ def ask(
     tokens: int,
     plain: bool,
     memory_mb: int | None,
+    remote: bool,
     deployment_file: Path,
 ) -> None:
-    """Print the released adapter's answer to a QUESTION, worked out on this machine."""
+    """Print the released adapter's answer to a QUESTION, worked out on this machine unless you give --remote."""
     if len(tasks) > 1 or not ((task := "".join(tasks)) or state):
         raise UserError('Give a task, and then the question in quotes: fleettune ask damage "Is it wet?"')
     if state:
         from fleettune.device import asking
+        from fleettune.device.asking_servers import Asker
 
         if number is not None:
             raise UserError("A device has one version of each task: leave out --version.")
         logging.basicConfig(level=logging.INFO, format="%(message)s")
+        if remote:
+            with Asker(state, task, memory_mb) as asker:
+                return click.echo(escaped(asker.ask(question, tokens, plain)))
         return click.echo(
             escaped(asking.ask(state, question, task, most_tokens=tokens, plain=plain, memory_mb=memory_mb))
         )
-    if memory_mb:
-        raise UserError("--memory-mb is for a device: give --state, or leave it out.")
+    if memory_mb or remote:
+        raise UserError("--memory-mb and --remote are for a device: give --state, or leave them out.")
     if not deployment_file.exists():
         raise UserError(f"There is no {deployment_file}: give --cluster FILE, or on a device --state FOLDER.")
     from fleettune.ops.operator import session, versions
