@@ -81,7 +81,8 @@ Part of each gain may be the load's. Slow devices gave 4% of the first night's t
 
 | % of test questions right | Their own intents: when quick | When slow | The fleet's intents: when quick | When slow |
 | --- | --- | --- | --- | --- |
-| 40 devices of 100 examples | 84 | **93** | 76 | 74 |
+| 4 devices of 300 examples | 70, on earlier code | **93** | 28, likewise | 41 |
+| 40 of 100 | 84 | **93** | 76 | 74 |
 | 300 of 40 | 86 to 88, on earlier code | **94** | 87, likewise | 86 |
 
 Slow devices now train mostly at the end, beside rehearsal, so later steps do not unteach their labels.
