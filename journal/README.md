@@ -116,7 +116,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [100,000 devices](hundred-thousand.md): what grows with the fleet, a crowd taken for latecomers, and a night whose aggregators jammed.
 - [Scaling](scaling.md): four causes of one tail, and an owner that fell behind.
 - [One cut for the fleet](choosing-the-cut.md): why devices do not each have their own, and how `plan` chooses it.
-- [Predicting a night](plan.md): two fitted models of a night, and why four plain limits replaced them.
+- [Predicting a night](plan.md): two fitted models of a night, four plain limits, and a likely length with its checks.
 - [A cheap device](cheap-devices.md): a coordinator's roofline, a flood's collapse, and how often waiting devices call.
 - [Getting votes through](getting-votes-through.md): a queue at the split server, and what 24 tasks on a real model need.
 - [A flood](flood-benchmark.md): twelve thousand devices in one second.
@@ -159,6 +159,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Held-back examples keep their text](held-back-text.md): running the rules at each use, in place of hashing a function's code.
 - [Operating](operating.md): restarts, restores and monitors.
 - [One address and the pool](one-address-and-the-pool.md): routing by TLS name, a proxy that hangs, lent servers with no registry, and a new base model.
+- [Asking through the servers](asking-through-the-servers.md): a trip for each token, and how several tasks share a product.
 - [The console](console.md): one way to draw, for the report and the dashboard.
 - [Seeing a night](seeing-a-night.md): who answers `status`, what the report measures, and a map that was made up.
 - [The figures of this release](figures.md): each target as met, missed or not measured, and every run.
