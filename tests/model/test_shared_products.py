@@ -63,7 +63,7 @@ def test_a_kernel_that_is_refused_in_parts_raises_and_the_next_one_works():
 
 @pytest.mark.parametrize(
     ("width", "engines", "busy", "each"),
-    [(2048, 12, 1, 8), (2048, 12, 4, 3), (2048, 12, 7, 1), (2048, 64, 8, 2), (576, 12, 1, 2), (128, 12, 1, 1)],
+    [(2048, 12, 1, 7), (2048, 12, 4, 3), (2048, 12, 7, 1), (2048, 64, 8, 2), (4096, 12, 1, 8), (576, 12, 1, 1)],
 )
 def test_busy_engines_get_the_idle_ones_cores_as_far_as_the_machine_has_them_and_the_model_gains(
     tmp_path, monkeypatch, width, engines, busy, each

@@ -11,14 +11,16 @@ from fleettune.model.adapter import initial_adapter
 from fleettune.model.codec import Codec
 from fleettune.model.inference import Inference
 from fleettune.model.recipe import Recipe
+from fleettune.split.worker.idle_cores import useful_cores
 from fleettune.wire import fleet_pb2 as pb
 from tests.support.models import model_with_a_tokenizer, random_examples
 from tests.support.servers import running_servers
 
 
-@pytest.mark.skipif(not kernels.NATIVE or len(os.sched_getaffinity(0)) < 2, reason="needs native kernels and two cores")
+@pytest.mark.skipif(not kernels.int8_build or len(os.sched_getaffinity(0)) < 2, reason="needs int8 and two cores")
 async def test_an_engine_with_an_idle_ones_core_gives_the_whole_models_losses(tmp_path):
-    base = model_with_a_tokenizer(tmp_path / "model", hidden_size=512, intermediate_size=1536, num_hidden_layers=2)
+    base = model_with_a_tokenizer(tmp_path / "model", hidden_size=1024, intermediate_size=4608, num_hidden_layers=2)
+    assert useful_cores(base.config) == 2
     examples = random_examples(base.config, 8)
     async with running_servers(tmp_path, base.folder) as servers:
         starts = servers.start("coordinator", "coordinator"), servers.start("split", "split", cores=2)

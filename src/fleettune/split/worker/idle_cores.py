@@ -11,16 +11,19 @@ from fleettune.model import kernels
 from fleettune.model.config import ModelConfig
 
 MOST_CORES = 8
+WEIGHTS_A_CORE = 8_000_000
+"""Of one layer. At 135M a second core made a product 1.4 times as fast, but a night on four cores slower by a tenth,
+since its cores were not truly idle (journal/shared-products.md)."""
 POSITIONS_A_CORE = 12
 """A shared product should have so many for each core that it can use. With fewer, it only waits for its matrices."""
 
 
 def useful_cores(config: ModelConfig) -> int:
-    """How many cores gain by sharing one product: two at 135M, and eight at 1B (journal/shared-products.md)."""
+    """How many cores gain by sharing one product: one at 135M, and seven at 1B."""
     if not (kernels.int8_build and kernels.compiled.suits(config)):
         return 1  # products in float32 are numpy's
-    millions = sum(math.prod(config.shape(name)) for name in config.projections(0)) / 1e6
-    return min(max(round(math.sqrt(millions)), 1), MOST_CORES)
+    weights = sum(math.prod(config.shape(name)) for name in config.projections(0))
+    return min(max(weights // WEIGHTS_A_CORE, 1), MOST_CORES)
 
 
 class IdleCores:
