@@ -18,7 +18,7 @@ class Worker:
     """Its engines begin busy, and finish a job only when a test says so. Passes linger for longer than a test."""
 
     def __init__(self, count: int = 1, on_gpus: bool = False) -> None:
-        self.engines = Engines(Mock(idle_cores=Mock(shared_positions=0)), Mock(), on_gpus)
+        self.engines = Engines(Mock(), Mock(), on_gpus)
         self.engines.ready = [Process(pid, Mock()) for pid in range(count)]
         self.engines.group_positions, self.engines.forward_s = GROUP, 1e6
         self.engines.graph_positions = 10 * GROUP
@@ -66,7 +66,8 @@ async def test_few_passes_are_parted_evenly_among_the_engines_that_are_idle():
 @pytest.mark.parametrize(("engines", "passes", "products"), [(12, 9, [3, 3, 3]), (4, 2, [2]), (4, 8, [2, 2, 2, 2])])
 async def test_small_passes_are_joined_only_if_each_product_then_has_cores_to_share_it(engines, passes, products):
     worker = Worker(count=engines)
-    worker.engines.shared_positions = 150
+    for process in worker.engines.ready:
+        process.shared_positions = 150
     worker.queue("one", passes)
     assert worker.finish_jobs() == [("one", each) for each in products]
 

@@ -100,15 +100,15 @@ class Dealer:
         queue = next(ripe, self._queues[0] if is_about_to_idle else None)
         if not queue:
             return False
-        group = queue.take(min(engines.group_positions, self._even_size(waiting, idle)))
+        group = queue.take(min(engines.group_positions, self._even_size(waiting, idle, process.shared_positions)))
         if not queue.trips:
             self._queues.remove(queue)
         queue.begin(process, group)
         return True
 
-    def _even_size(self, waiting: int, idle: int) -> float:
+    def _even_size(self, waiting: int, idle: int, shared: int) -> float:
         """An equal part for each idle engine. Small parts are joined if each product then has two cores or more."""
-        size, shared = waiting / max(idle, 1), self._engines.shared_positions
+        size = waiting / max(idle, 1)
         if size >= shared:
             return size
         engines = len(self._engines.ready)

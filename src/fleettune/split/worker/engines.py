@@ -69,6 +69,8 @@ class Process:
     graph_positions: int = 0
     """Those of its products that have yet to go backward."""
     is_gone: bool = False
+    shared_positions: int = 0
+    """The size to which small passes are joined for it if it can borrow idle cores, and else 0."""
 
 
 class Engines:
@@ -78,7 +80,6 @@ class Engines:
         """Those that do every job but a pass or a prediction."""
         self.ready: list[Process] = []
         self.group_positions, self.graph_positions = 1, 0
-        self.shared_positions = 0 if on_gpus else engine.idle_cores.shared_positions
         self.forward_s = 0.0
         """How long a forward product has lately taken."""
         self.when_free: Callable[[], None] = lambda: None
@@ -189,6 +190,7 @@ class Engines:
         if self.trouble:
             return
         self.group_positions, self.graph_positions = sizes
+        process.shared_positions = 0 if self.on_gpus else self._engine.idle_cores.shared_positions
         self.ready.append(process)
         while True:
             self._feed(process, due_by=time.monotonic())
