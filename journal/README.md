@@ -85,6 +85,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Legs take turns](legs-take-turns.md): half of a cluster in each step, why the pilot still misses its aim, and orders that name only what has changed.
 - [One trip or two](one-trip-or-two.md): why the loss stays on the device, and how the waits are to go.
 - [Sixteen tokens](sixteen-tokens.md): a prediction in 64 bytes, its cost in loss, and what it asks of engines and devices.
+- [Cores that share a product](shared-products.md): where it gains and where it lost, the roofs of a core, and the nights beside 0.3.0 and Flower.
 - [The optimizer's step](the-optimizers-step.md): roots without eigenvectors, and what is left of a product's fixed cost.
 - [An engine with few rows a step](small-passes.md): weights prepared once, and no gradient formed apart.
 - [One engine against its roofline](engine-roofline.md): AVX2 in chains of 16 bits, an even optimizer, and what is left.

@@ -28,5 +28,5 @@ Learning the correlations only in every other step would save about 50 ms more. 
 | Python and numpy | 119 | 14 |
 | In all | 2,095 | 62 |
 
-**A product's fixed cost was not lowered.** Half of it is one core reading 240 MB of weights, at 8 GB a second. Only cores that share a product, each with its part of the weights, would cut that, and that was not built.
+**A product's fixed cost was not lowered.** Half of it is one core reading 240 MB of weights, at 8 GB a second. Only cores that share a product, each with its part of the weights, would cut that. They [were built later](shared-products.md), and gain only for larger models.
 Larger products hide it: with 158, 316, 632 and 1,264 rows, a core did 566, 576, 613 and 638 tokens a second, in one run each. The size of a group, 395 rows here, was left as it is.
