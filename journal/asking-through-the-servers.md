@@ -16,6 +16,8 @@ Activations travel in eight bits. In a study on SmolLM2, 99.4% of tokens agreed 
 **The version is the device's own.** It names its adapter's hash, and gets a ticket only if that is a sound release. So a release that it turned down does not answer for it, and its own layers need no download.
 The ticket is of a kind of its own. An evaluation ticket would have done for the fields, but those are also given for versions that are not released.
 
+**Secrets are replaced in a question too.** I first sent questions as they were, since an answer may need the number in them. But `privacy.replace` promises that no matched secret reaches a split server.
+
 **Nothing is repeated in place.** On any failure the device sends all its activations again under a new number, which is also how it changes servers. So a server needs no memory of its replies.
 
 **The rate is counted at the split server**, and a coordinator keeps a device on one by a hash. Counting tickets in the coordinator would have given the command, which needs a ticket for each question, one question a minute.

@@ -11,6 +11,7 @@ import pytest
 from fleettune.device import asking
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.asking_servers import Asker
+from fleettune.device.disk import Disk
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.codec import Codec, decode, encode
@@ -90,6 +91,19 @@ def test_only_activations_at_the_cut_leave_one_trip_for_each_token_and_two_tasks
     rows = decode(requests[0].hidden, (len(ids), BASE.config.width), Codec.INT8)
     first, second = (at for at, token in enumerate(ids) if token == ids[-1] or at == 0)
     assert not np.allclose(rows[[first, second]], BASE.embed(np.array([ids[first], ids[second]])), atol=0.05)
+
+
+def test_a_secret_in_a_question_is_replaced_before_anything_is_computed_from_it(site, monkeypatch):
+    state, prompts, encode_prompt = joined(site, "wagon"), [], Encoder.prompt
+    monkeypatch.setattr(Encoder, "prompt", lambda self, text, plain: prompts.append(text) or encode_prompt(self, text))
+    Disk(state).note_own_rules([r"ACME-\d+", str.split])
+    with Asker(state, "sums") as asker, pytest.raises(UserError, match="has functions for secrets"):
+        asker.ask("Is ACME-4217 wet?", 1)
+    Disk(state).note_own_rules([r"ACME-\d+"])
+    with Asker(state, "sums") as asker:
+        asker.ask("Tell ann.lee@example.com that ACME-4217 is wet.", 1)
+    [sent] = prompts
+    assert sent.startswith("Tell ") and "@" in sent and "ann.lee" not in sent and "ACME-4217" not in sent
 
 
 def test_an_answer_goes_on_at_another_server_when_its_own_is_killed(site):

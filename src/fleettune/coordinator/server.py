@@ -85,6 +85,7 @@ async def run(context: Context, settings: Settings) -> None:
         downloads, joining = ModelDownloads(context.base, ledger, catch_up.enrolled, gguf), context.joining
         adapters = AdapterDownloads(store, ledger, catch_up.enrolled)
         measurements, nights_end = MeasurementService(context, view, catch_up.enrolled), NightsEnd(ledger, view.holds)
+        asking = AskingService(context, view, catch_up.enrolled, settings.questions_a_minute, replace=privacy.rules)
         holdings = HoldingsService(context, view, catch_up.enrolled)
 
         async def hello(name: str, request: pb.HelloRequest) -> pb.HelloReply:
@@ -139,7 +140,7 @@ async def run(context: Context, settings: Settings) -> None:
             calls.ADAPTER: with_the_round(adapters.fetch),
             calls.COMPARE: with_the_round(holdings.compare),
             calls.HOLDINGS: holdings.report,
-            calls.ASKING: AskingService(context, view, catch_up.enrolled, settings.questions_a_minute).ticket,
+            calls.ASKING: asking.ticket,
         }
         enrollment: Handlers = {calls.JOIN: EnrollmentService(ledger, joining.signer).join} if joining else {}
         reach, is_proxied = StoreReach(store), context.is_proxied

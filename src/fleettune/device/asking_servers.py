@@ -3,6 +3,7 @@
 import random
 import secrets
 import time
+from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from threading import Lock
@@ -17,6 +18,7 @@ from fleettune.device.asking import adapter_for, link_for
 from fleettune.device.asking_memory import limit_bytes, require_memory_for_own_layers
 from fleettune.device.disk import Disk
 from fleettune.device.download import Download, has_damage
+from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.errors import UserError
 from fleettune.model import kernels
 from fleettune.model.adapter import of_layers
@@ -27,7 +29,7 @@ from fleettune.model.export import import_peft
 from fleettune.model.heap import return_freed_memory
 from fleettune.model.layer import Layer
 from fleettune.model.parts import COMMON_PARTS, part_name
-from fleettune.model.tokens import Encoder
+from fleettune.model.tokens import Encoder, Unusable
 from fleettune.model.writing import layer_under, read_prompt, write_next
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
@@ -72,17 +74,23 @@ class Asker:
     Threads may share one, and take turns. Its bytes count against the device's cap, and are never refused.
     """
 
-    def __init__(self, state: Path | str, task: str = "", memory_mb: int | None = None) -> None:
-        """Asks the adapter in use, or that task's. `memory_mb` is for the whole process, by default the device's."""
+    def __init__(
+        self, state: Path | str, task: str = "", memory_mb: int | None = None, replace: Sequence[Rule] = ()
+    ) -> None:
+        """Asks the adapter in use, or that task's. `memory_mb` is for the whole process, by default the device's.
+
+        Secrets are replaced in a question as in an example. If the device has functions for them, give those.
+        """
         self._state, self._task, self._memory_mb = Path(state), task, memory_mb
         self._turn = Lock()
         self._lower: _Lower | None = None
         self._encoder: Encoder | None = None
         self._sealed: pb.Sealed | None = None
         self._ticket = pb.AskingTicket()
+        self._ticket_ends_at = 0.0
         self._lost: list[str] = []
         with ExitStack() as stack:
-            self._servers, self._link, self._disk, self._limits = stack.enter_context(calling(self._state))
+            self._servers, self._link, self._disk, self._limits = stack.enter_context(calling(self._state, replace))
             self._coordinators = (self._state / "coordinators").read_text().split()
             random.shuffle(self._coordinators)
             self._stack = stack.pop_all()
@@ -113,7 +121,9 @@ class Asker:
     def _answer(self, question: str, most_tokens: int, plain: bool) -> str:
         lower = self._prepared()
         encoder = self._encoder = self._encoder or Encoder(lower.base.folder)
-        prompt, config = encoder.prompt(question, plain), lower.base.config
+        if not self._sealed or time.monotonic() > self._ticket_ends_at:  # a new one brings the latest rules for secrets
+            self._fetch_ticket(lower.facts, time.monotonic() + PATIENCE_S)
+        prompt, config = encoder.prompt(self._without_secrets(question), plain), lower.base.config
         if len(prompt) > self._ticket.token_limit:
             raise UserError(f"The question has {len(prompt):,} tokens: shorten it to {self._ticket.token_limit:,}.")
         room = min(most_tokens - 1, self._ticket.token_limit - len(prompt))
@@ -129,6 +139,15 @@ class Asker:
             place_E = np.array([len(prompt) + len(written) - 1])
             sent.rows.append(write_next(lower.layers, lower.base.embed(np.array([token])), [caches], place_E))
         return encoder.answer_in(written)
+
+    def _without_secrets(self, question: str) -> str:
+        if self._disk.held_back.lacks_rules:
+            raise UserError("This device has functions for secrets: give them as --finder, or to Asker as `replace`.")
+        replacer = Replacer(self._disk.held_back.replacer.rules, secrets.token_bytes())
+        try:
+            return replacer.replace({"text": question})["text"]
+        except Unusable as why:
+            raise UserError(f"The question cannot be sent, since {why}.") from None
 
     def _prepared(self) -> _Lower:
         """Follows the device's link to its adapter, which a release or a rollback may have moved."""
@@ -177,13 +196,15 @@ class Asker:
         request = pb.AskingRequest(sha256=bytes.fromhex(facts.sha256), avoid=self._lost[-calls.MOST_AVOIDED :])
         while True:
             try:
-                self._sealed = self._link.call(self._coordinators[0], calls.ASKING, request, PATIENCE_S).ticket
+                reply = self._link.call(self._coordinators[0], calls.ASKING, request, PATIENCE_S)
             except TryAgain as failure:
                 self._coordinators.append(self._coordinators.pop(0))
                 _pause(failure, give_up_at)
             else:
-                self._ticket = pb.AskingTicket.FromString(self._sealed.body)
-                return self._sealed
+                self._servers.on_rules(reply.replace)
+                self._sealed, self._ticket = reply.ticket, pb.AskingTicket.FromString(reply.ticket.body)
+                self._ticket_ends_at = time.monotonic() + calls.ASKING_TICKET_S
+                return reply.ticket
             finally:
                 self._link.hang_up(calls.ASKING.role)
 

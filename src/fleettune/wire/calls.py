@@ -29,6 +29,8 @@ FOLLOWED_NIGHTS = 7
 LONGEST_RULE_LABEL = 40
 MOST_COUNTED_RULES = 8
 """The rules for secrets whose counts one check-in gives."""
+ASKING_TICKET_S = 300.0
+"""So long after a rollback, a device that has not heard of it can still ask the withdrawn version."""
 MOST_AVOIDED = 8
 """The most split servers that a device names as having failed its question."""
 MOST_MEASURED = 128

@@ -7,10 +7,8 @@ from fleettune.ledger.release_state import lot
 from fleettune.ledger.state import Device
 from fleettune.store.context import Context
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import ASKING_TICKET_S
 from fleettune.wire.refusals import Reason, Refused, TryAgain
-
-LIFETIME_S = 300.0
-"""So long after a rollback, a device that has not heard of it can still ask the withdrawn version."""
 
 
 class AskingService:
@@ -20,9 +18,10 @@ class AskingService:
         view: FleetView,
         enrolled: Callable[[str], Awaitable[Device]],
         questions_a_minute: int | None,
+        replace: Callable[[], list[str]],
     ) -> None:
         self._context, self._view, self._enrolled = context, view, enrolled
-        self._questions_a_minute = questions_a_minute
+        self._questions_a_minute, self._replace = questions_a_minute, replace
 
     async def ticket(self, name: str, request: pb.AskingRequest) -> pb.AskingReply:
         """A device keeps to one server while that is up, so that its rate is counted in one place."""
@@ -49,8 +48,8 @@ class AskingService:
             cut=recipe.cut,
             token_limit=self._context.token_limit,
             questions_a_minute=self._questions_a_minute,
-            expires_at=view.ledger.now() + LIFETIME_S,
+            expires_at=view.ledger.now() + ASKING_TICKET_S,
             revocations=view.revocations,
             replaced_keys=device.keys[:-1],
         )
-        return pb.AskingReply(ticket=self._context.seal.sign(ticket))
+        return pb.AskingReply(ticket=self._context.seal.sign(ticket), replace=self._replace())

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
+from fleettune.device.commands import finder_option
 from fleettune.device.field_option import field_option
 from fleettune.device.terminal import escaped
 from fleettune.errors import UserError
@@ -326,6 +327,7 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
 # Answers with a model that the device cannot hold. Off, since a split server could read the question. Give it where the
 # operator has set `coordinator.questions_a_minute` (journal/asking-through-the-servers.md).
 @click.option("--remote", is_flag=True, help="On a device: have the split servers run all but its own layers.")
+@finder_option
 @deployment_option
 def ask(
     tasks: tuple[str, ...],
@@ -336,6 +338,7 @@ def ask(
     plain: bool,
     memory_mb: int | None,
     remote: bool,
+    finders: list[Any],
     deployment_file: Path,
 ) -> None:
     """Print the released adapter's answer to a QUESTION, worked out on this machine unless you give --remote."""
@@ -349,7 +352,7 @@ def ask(
             raise UserError("A device has one version of each task: leave out --version.")
         logging.basicConfig(level=logging.INFO, format="%(message)s")
         if remote:
-            with Asker(state, task, memory_mb) as asker:
+            with Asker(state, task, memory_mb, replace=finders) as asker:
                 return click.echo(escaped(asker.ask(question, tokens, plain)))
         return click.echo(
             escaped(asking.ask(state, question, task, most_tokens=tokens, plain=plain, memory_mb=memory_mb))
