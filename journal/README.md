@@ -18,6 +18,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [The log in segments of our own](log-segments.md): why NATS only orders it, and what that made of the gate.
 - [A model of the store's recovery](recovery-model.md): a seeded search of crashes and bad disks, and the lineage that it led to.
 - [Blobs as files](blobs-as-files.md): a folder, three copies with no consensus, or a bucket; and slow links between servers.
+- [Updates in batches](updates-in-batches.md): what an update costs an aggregator and the store, and why 200,000 lists jammed the store.
 - [Outside services](outside-services.md): a silent Hub, and buckets that list slowly or cannot delete.
 - [Versions by a budget](versions-by-a-budget.md): bytes against the time that devices wait for receipts.
 - [A light owner](a-light-owner.md): holders encode versions; the start and end of a night; a pilot's memory.

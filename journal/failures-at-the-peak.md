@@ -62,3 +62,33 @@ Only a device that has had a leg asks, so that a round's first flood is not swel
   It saved a second at best, and stalls of 10.7 and 11.6 s remained. It also left a loaded holder less slack.
 - **A wrong guess:** I blamed those on a second call to the worker's other split server, and closed that way. The next run had 12.7 and 13.5 s. The second silence began at 4.7 s, with the recount.
 - **One strike of each kind hid the back-off.** It showed only when one role was struck again and again.
+
+## Towards five seconds
+
+The aim became 5 s at the 99th percentile. **It is missed.** Single strikes on workers and split servers now come under it, but not where a worker is cut off from the servers alone, or an owner's whole machine is cut off.
+
+Shorter limits alone would make a busy server look dead. So each early verdict still needs two facts, and the second now goes by the server's own record:
+
+- A server's heartbeats have stopped once twice their longest recent gap has passed, within 2.2 and 4 s. One that is busy, or is heard by a busy listener, thus keeps the 4 s that it had.
+- A device in a leg pings after 2 s, and asks a coordinator after 3. If that has lost the server too, the device does not dial it again. The price is twice the pings during a long wait.
+- An owner gives up a worker after two silent beats, if its heartbeats have stopped. The worker's other silent split servers go with it, so that the next step does not wait for them.
+
+The small model, eight devices and one engine for each worker, on three cores of a busy machine: `stalls run FOLDER --examples 10000 --engines 1`. A sound wait was 0.3 s, and 0.9 at most.
+Each figure is one strike's longest wait in seconds. They are too few for a percentile, and this is far from a full load.
+
+| | To a gradient or a hand-in: before | After | From gradient to gradient: before | After |
+| --- | --- | --- | --- | --- |
+| A worker killed | | 4.0 | | 4.5 |
+| A worker paused | 9.5 | 3.3 | 9.8 | **6.0** |
+| A worker cut off | 5.8 | 3.8 | 6.2 | Not read |
+| A split server paused | 5.6 | 3.7 | 6.1 | 4.4 |
+| A worker cut off from servers only | | **6.3** | | **6.7** |
+| An owner paused | 3.8 | Unchanged | 3.8 | |
+| An owner's machine cut off | | **8.8** | | **8.8** |
+
+- **9.5** began 3 s before its strike, and 4 s after the other worker's cut had healed. From the strike itself it was 6.5. That earlier stall was not traced, and the later run ended too soon after its cut to show it.
+- **6.0** has a check-in that was held for 2 s, probably since the one engine that was left asked for no more legs.
+- **6.3** is the 6 s for which a split server keeps legs that no order names. It still answers its devices' pings.
+- **8.8** is probably an election, which nothing shortens: NATS's 4 to 9 s are constants, and a takeover needs a write. A new generation of the two other nodes might be quicker, and was not tried.
+
+A takeover still waits 4 s. It has only one fact to go by, and a false one loses a cluster's unstored steps.

@@ -71,7 +71,7 @@ A coordinator, a worker, an aggregator and a store node were killed, at 15, 30, 
 **It trained 2.4 million examples in four minutes, and then almost nothing** ([bug 560](bugs/560-aggregators-jam.md)). Split servers ask for legs whenever they are idle, and nothing asks the aggregators.
 Unanswered legs rose from 12,000 at 119 s, before an aggregator had been killed, to 29,000 at 440 s, when 37,000 updates also waited to be stacked.
 A refusal costs an aggregator a handshake, and each device retries within 10 s. An owner had about a twentieth of its samples in work on updates.
-Over the night, clusters were taken over 130 times, and aggregators ended unasked 29 times, for a reason that was not read.
+Over the night, clusters were taken over 130 times, and aggregators ended unasked 29 times, for a reason that was not read. [It has since been reproduced](bugs/2390-aggregators-ended-unasked.md).
 
 The first design had [the same disease, and its cure](large-fleets.md#2-the-night-ended-in-a-flood-of-scraps), which went with the seats.
 The wrong guess was that 6,000 hand-ins at once stood for a night's worst. Kestrel's four hours would end some 30 legs a second (projected), against about 250 here.

@@ -89,6 +89,6 @@ The script of bug 783 now expects 16 lines to be held back, and counts vanished 
 
 ## Not measured
 
-A device has two to seven blobs for its list. The sweep lists every blob, so at 40,000 devices it lists 80,000 more. Nothing packs them.
+A device has two to seven blobs for its list. The sweep lists every blob, so at 40,000 devices it lists 80,000 more. Nothing packs them. [That was measured later](updates-in-batches.md), and jammed the store until its chores were changed.
 
 The lists were not measured at ten times the lines. A whole one has 500,000 digests at most, which is 4 MB, and the store refuses more than 16.

@@ -823,5 +823,6 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2360 | [At the usual cut, an LFM2 device sent a fixed code for each three tokens](2360-lfm2-sent-a-fixed-code-for-three-tokens.md) | mended |
 | 2370 | [A GPU whose driver was slow to start never began](2370-a-gpu-whose-driver-was-slow-never-began.md) | mended |
 | 2380 | [A short window cut the vote off, and most voters were turned away](2380-a-short-window-cut-the-vote-off.md) | mended |
+| 2390 | [Aggregators ended 29 times in a large night, and nobody could say why](2390-aggregators-ended-unasked.md) | mended |
 | 2450 | [`ask` ignored the device's memory](2450-ask-ignored-the-devices-memory.md) | mended |
 | 2470 | [A pair of store nodes never gave way to all three](2470-a-pair-never-gave-way-to-all-three.md) | mended |
