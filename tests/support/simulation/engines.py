@@ -26,8 +26,6 @@ def passes_in(layer: StoredLayer) -> list[bytes]:
 class ListingEngines:
     """Stands for `Engines`. Each method after `_finish` does the `Engine`'s job of its name."""
 
-    shared_positions = 0
-
     on_gpus, group_positions, shared_bytes, forward_s = False, 64, 0, 0.0
     run = Engines.run
 
