@@ -244,7 +244,8 @@ class Fleet:
         return ["unshare", "--mount", "sh", "-c", " && ".join([*mounts, 'exec "$@"']), "sh"]
 
     def _init(self) -> None:
-        discovery = () if self.options.declares else ("coordinator.discover_tasks=true", "coordinator.any_labels=true")
+        any_labels = () if self.options.old_python else ("coordinator.any_labels=true",)  # earlier releases lack it
+        discovery = () if self.options.declares else ("coordinator.discover_tasks=true", *any_labels)
         settings = (*discovery, *self.store.settings, *self.options.settings)
         words = [*(f"--host={host}" for host in HOSTS), *(f"--set={each}" for each in settings)]
         words += [f"--model={self.options.model}"] if self.options.model else []
