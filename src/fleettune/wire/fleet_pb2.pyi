@@ -449,7 +449,7 @@ Global___FixedVersion: _TypeAlias = FixedVersion  # noqa: Y015
 
 @_typing.final
 class EvaluationTicket(_message.Message):
-    """The right to forward passes under these versions, cut after the first layer."""
+    """The right to forward passes under these versions, at the model's least cut."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -699,7 +699,7 @@ class EvaluateReply(_message.Message):
 
     ADAPTER_FIELD_NUMBER: _builtins.int
     adapter: _builtins.bytes
-    """the version's first layer"""
+    """the version's layers below that cut"""
     def __init__(
         self,
         *,
