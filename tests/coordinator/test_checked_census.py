@@ -52,6 +52,13 @@ def test_a_labelling_task_that_turns_up_after_the_census_waits_until_it_is_decla
     assert fleet.night(days).trained == night.trained | {("trip", "c3"): 720}
 
 
+def test_a_large_fleets_first_census_is_checked_though_under_forty_of_its_devices_are_in_it():
+    """Bug 2410: it was checked only if forty had called, though it may begin with half of a fleet of forty."""
+    dice, fleet = Random(1), Fleet(discovers=None)
+    days = {f"van{row}": labelled(TASKS[row % len(TASKS)], 120, dice) for row in range(60)}
+    assert len(fleet.night(days, waves=[30]).trained) == len(fleet.state.centres) == len(TASKS)
+
+
 def test_a_cluster_that_a_later_census_founds_does_not_take_in_a_like_task():
     fleet, dice = Fleet(discovers=None, any_labels=True), Random(9)
     fleet.night({f"van{row}": day_of("chat", 60, row) for row in range(FEWEST_TO_DISCOVER)})

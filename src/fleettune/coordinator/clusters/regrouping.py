@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from fleettune.coordinator.clusters import checking, founding, proposing
 from fleettune.coordinator.clusters.clustering import (
-    FEWEST_TO_DISCOVER,
     is_census_due,
     is_checking,
     is_small,
@@ -151,7 +150,7 @@ class Regrouper:
             if len(unplaced) >= (quorum if state.centres else 1) and is_news:
                 census.fingerprints, census.strays = unplaced, census.strays | strays
                 why = "some devices' work may be of no cluster"
-                is_check = not state.centres and len(unplaced) >= FEWEST_TO_DISCOVER
+                is_check = not state.centres and not is_small(state)
                 return Regroup(state.grouping, {}, [], why, proposing.propose(unplaced), is_check=is_check)
         witnesses = {
             name: Witness(each.fingerprint, each.sighting)
