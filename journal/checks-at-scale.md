@@ -15,7 +15,7 @@ A model that wrote none of the code tried the changes since `48ebc51c`, on three
 
 | Find | Now |
 | --- | --- |
-| 2410. A fleet of 40 to 79 devices finds its tasks by default, but its first census begins once half have called, and is checked only if 40 have. See [below](#the-census) | [A limit](../docs/known-issues.md#limits) |
+| 2410. A fleet of 40 to 79 devices finds its tasks by default, and its first census may begin once half have called. It was checked only if 40 had. See [below](#the-census) | Mended in `d502a841` |
 | F17 was no longer listed as broken. In the scenario of 1643, nothing was stored for 80 s | The list says so again |
 | `make promises` with `--old-python` could not start, since it gave 0.3.0 a new setting | Mended in `8d86c39a` |
 | From `524b7547` on, every test of the simulated fleet failed, for a field that its stand-in lacked | Mended in `d5ff9ce3` |
@@ -49,7 +49,7 @@ These had the real commands, 46 devices and the small model. The two tasks were 
 | All | Six devices were absent, so just 40 were counted | 2 | 0 of 2,280 |
 | Four | Five were absent, `idle_call_s` was 1, and the coordinator was killed twice. The census began when 27 had called, unchecked | 4 | 255 of 2,137 |
 
-Those two differ in several ways, so they do not say how much a check would have saved. That the second went unchecked follows from the rule, by which a fleet of 46 with seven devices off is never checked.
+Those two differ in several ways, so they do not say how much a check would have saved. That the second went unchecked followed from the rule, by which a fleet of 46 with seven devices off was never checked.
 
 The first fleet went on for two nights, with the shipped `any_labels`. On the second, the six late devices, a wiped one and three with a third task all waited, and `status` asked. After its advice, every line counted once, in its own task's cluster.
 
