@@ -175,6 +175,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Last checks of 0.3.0](last-checks-of-0.3.0.md): a promise check, what the fixes cost on SmolLM2, and what was tried.
 - [Fifth checks of 0.3.0](fifth-checks-of-0.3.0.md): that release's last promise check, and what is open, untested and suspected.
 - [First checks of 0.4.0](first-checks-of-0.4.0.md): a promise check, trials by the manual, the tests that check less, and what was not tried.
-- [Checks of the new step](checks-of-the-new-step.md): the newest promise check, three ways in which a device was kept out of its steps, and what one lane costs quick devices.
+- [Checks of the work on scale](checks-at-scale.md): the newest promise check, a census that went unchecked, and the tests that check less.
+- [Checks of the new step](checks-of-the-new-step.md): three ways in which a device was kept out of its steps, and what one lane costs quick devices.
 - [Tests that fail now and then](unsteady-tests.md): looking at the margins of passing tests, what that found, and what is still untraced.
 - [The 45 contradictions of 0.2.0](contradictions.md): which were mended in the product, which in words, and which stay.

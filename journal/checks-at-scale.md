@@ -16,6 +16,7 @@ A model that wrote none of the code tried the changes since `48ebc51c`, on three
 | Find | Now |
 | --- | --- |
 | 2410. A fleet of 40 to 79 devices finds its tasks by default, and its first census may begin once half have called. It was checked only if 40 had. See [below](#the-census) | Mended in `d502a841` |
+| [2411](bugs/2411-a-declared-task-leaves-the-census-unchecked.md). A task that is declared while a census waits in doubt leaves it unchecked | Open |
 | F17 was no longer listed as broken. In the scenario of 1643, nothing was stored for 80 s | The list says so again |
 | `make promises` with `--old-python` could not start, since it gave 0.3.0 a new setting | Mended in `8d86c39a` |
 | From `524b7547` on, every test of the simulated fleet failed, for a field that its stand-in lacked | Mended in `d5ff9ce3` |
@@ -32,6 +33,9 @@ Each run ended with the calm night `last`.
 | 8002 | `b05f9000` | storm, flood | 10 | 37 | 8,484 | Held |
 | 8003 | `580d0ee7` | relays | 12 | 52 | 23,808 | Held |
 | 8004 | `fd81ad0b` | blobs, restore | 9 | 46 | 4,886 | Held |
+
+Three runs came later. Engines were killed while they shared products, with 38 faults, and that held. On `a38fc86a`, the night `closed` and an emulated night of 40 devices held, and so did a split server that was killed and paused during a vote.
+Seed 8005, an upgrade from 0.3.0, was reported as broken. The checker had missed that release's predictions. With that mended in `1999d2db`, five flags remained, all on slow steps that 0.3.0 took before the upgrade.
 
 Two emulated nights had one task, and a quarter of their devices were slow. Others were late, silent, deaf, wiped or hostile. Engines, split servers, owners, coordinators and store nodes failed. The audit and `python -m tests.promises check` judged them.
 
@@ -85,6 +89,5 @@ The dawdlers' bounds and Qwen 3.5's epsilon are stricter than they were. The 75 
 ## Not tried
 
 - `make promises` as it is shipped, with 30 devices and six nights. No run of the rig had a case of F5, F10, F12, F17 or F22.
-- A census that waits in doubt. None of these came to be in doubt.
 - A store with a long log whose pair gives way to three (2470), which was only read.
 - More voters than a split server has sessions, a GPU, or over 70 devices.

@@ -3,6 +3,24 @@
 **The aim** was that a pilot of 400 devices would save nine tenths of its examples 1.5 times as fast as under 0.3.0 (31694c16), at a loss no more than 0.01 worse.
 **The speed is missed by far.** On the small model the new step takes 1.9 times as long, and its loss is 0.010 better. On SmolLM2-135M it took 1.08 times as long, in one pair.
 
+## After a budget for waits, and turns
+
+Those figures are of `157a7492`. The same command ran again after [a budget for waits](a-budget-for-waits.md), and after [legs took turns](legs-take-turns.md), each three times in turn with 31694c16 on 32 quiet AMD EPYC cores.
+The last column also has [the split server's own HTTP/2](one-host-for-eight.md), [batches of updates](updates-in-batches.md) and [fewer connections](cheap-devices.md), so it does not say what turns gain alone.
+
+| | 31694c16, six runs | The budget, `5690b599` | All, `a38fc86a` |
+| --- | --- | --- | --- |
+| Half of the examples saved, s | 29.4 to 36.2 | 41.0, 42.8, 40.8 | 37.6, 36.5, 36.3 |
+| **Nine tenths saved, s** | **54.4 to 62.8** | **76.0, 83.3, 78.6** | **69.7, 66.4, 66.1** |
+| The median quick device has finished, s | 42.5 to 52.9 | 56.3, 60.4, 56.2 | 46.8, 42.6, 43.3 |
+| The median slow one, s | 63.5 to 68.3 | 113, 118, 116 | 102, 98, 99 |
+| The night, s | 112 to 117 | 178, 192, 182 | 176, 174, 168 |
+| Mean held-out loss | 0.613 to 0.618 | 0.611, 0.604, 0.603 | 0.609, 0.611, 0.612 |
+| CPU seconds of the split servers | 390 to 414 | 441, 445, 445 | 331, 332, 321 |
+| ... of the store; of the coordinators | 86; 61 | 110; 91 | 85; 66 |
+
+**The aim is still missed: it takes 1.16 times as long.** Quick devices finish as soon as they did. Slow ones have a tenth of the examples, so the mark waits for them, and they take 13 passes where they took 5. SmolLM2 has not been timed again.
+
 ## The small model, in turn
 
 `benchmarks/speed/pilot_night.py OUT --model src/fleettune/model/small --examples 200` ran three times for each commit, alternately, on 32 quiet AMD EPYC cores.

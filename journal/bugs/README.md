@@ -827,3 +827,4 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2450 | [`ask` ignored the device's memory](2450-ask-ignored-the-devices-memory.md) | mended |
 | 2470 | [A pair of store nodes never gave way to all three](2470-a-pair-never-gave-way-to-all-three.md) | mended |
 | 2410 | [A census of under forty callers was not checked](2410-a-census-of-under-forty-callers-was-not-checked.md) | mended |
+| 2411 | [A declared task leaves the census unchecked](2411-a-declared-task-leaves-the-census-unchecked.md) | open |
