@@ -79,7 +79,7 @@ The names of 14 tests had gone by `e1c1b432`, and each has a successor. These be
 | The two tests of very slow devices that were deleted | A device of 8 s had to store three passes in 80 s. It now stores one, and five in 320 s. No simulated fleet has a device of over 2.5 s that shares the budget with another |
 | `test_a_slow_devices_passes_are_in_the_same_steps_as_quick_ones` | Three steps, where it was a third of them |
 | `test_a_large_clusters_steps_close_at_their_quota_and_every_device_has_its_turns` | It leaves out the steps with a slow pass |
-| The test that a slow leg on the full plan may only close | It was deleted with its rule. The rule came back, after four passes, and no test names it |
+| The test that a slow leg on the full plan may only close | It may now take four passes first, where it took one, as `test_a_slow_device_on_the_full_plan_may_take_four_steps_and_then_only_close` holds |
 | The expected failures of 474 and 1066 | Each now asserts another remedy. A round still waits for a silent device at its cap, which calls again sooner. A restore still forgets a pause, and `status` says that it may have |
 | `benchmarks.deployment.gpu_nights` | It passes if the gap in loss *may* be within 0.01, so more noise passes more. `quality.twin_nights` holds the bound, without servers |
 | The rig, the emulator and the tests' servers | Where they discover tasks they set `any_labels`, so no fault meets the shipped rule for a found cluster. Only the rig's upgrade night lacks it |

@@ -36,6 +36,9 @@ class Settings:
     discover_tasks: bool | None = None
     """Unset, a fleet of 40 devices or more finds its own tasks, and a smaller one trains only those that you declare.
     With true, a fleet of any size finds them. With false, none does, and all work joins the nearest cluster."""
+    # New and wiped devices then join found clusters unasked. Off, since 7.9% of an undeclared task's examples then
+    # train in a like one, against 0.6%. Set it if no two of your tasks have like labels
+    # (journal/declared-answers.md).
     any_labels: bool = False
     """Whether a cluster that you have not declared takes any work that looks like its own, though it may be another
     task with other labels. Otherwise, after its first night, only a device's own record ties labelling work to it."""

@@ -84,6 +84,8 @@ def versions(deployment_file: Path, as_json: bool) -> None:
 @click.command()
 @click.argument("task")
 @click.argument("label", metavar="NAME")
+# As `coordinator.any_labels`, for one cluster, and off for the same reason. Give it if no other task of yours looks
+# like this one (journal/declared-answers.md).
 @click.option("--any-labels", is_flag=True, help="Work that looks like its own joins it, whatever its labels are.")
 @deployment_option
 def name(task: str, label: str, any_labels: bool, deployment_file: Path) -> None:
